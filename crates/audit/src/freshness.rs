@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use chain::Lookup::Found;
 use primitives::BlockId;
 use serde::Serialize;
 use signer::{Assurance, Word, Words};
@@ -34,7 +35,7 @@ impl Replayed {
         words: Option<&Words>,
     ) -> Result<Freshness, Finding> {
         let newest = self.shown.into_iter().fold(basalt.relies_on(), Ord::max);
-        if self.chain.header(newest).is_some_and(|header| basalt.is_known_to(&header)) {
+        if matches!(self.chain.header(newest), Found(header) if basalt.is_known_to(&header)) {
             Ok(Freshness::BothLayers)
         } else if words.is_some_and(|words| self.reaches_all_that_is_final(basalt, words)) {
             Ok(Freshness::DevicesWord)
@@ -51,7 +52,10 @@ impl Replayed {
                 && word.basalt >= basalt.height()
                 && word.office == office.epoch()
                 && word.seal <= self.chain.last_seal_number()
-                && self.chain.on_best_chain(BlockId { height: word.height, hash: word.block })
+                && matches!(
+                    self.chain.on_best_chain(BlockId { height: word.height, hash: word.block }),
+                    Found(())
+                )
         };
         let devices =
             BTreeSet::from_iter(words.signed(&self.chain).filter(is_reached).map(|word| word.device));

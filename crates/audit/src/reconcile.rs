@@ -4,6 +4,7 @@ use books::baton::Baton;
 use books::coins::Address;
 use books::rescan::Rescan;
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Lookup::{Absent, Found, NotKept};
 use chain::{Amendment, Chain, Credit, Peg, Rules};
 use primitives::{BasaltHeight, BlockId, Epoch, Height, Sats, Seq};
 use rayon::prelude::*;
@@ -226,14 +227,16 @@ impl Replayed {
     fn check_baton(&self, baton: &Baton, posted: &Checked) -> Result<(), Finding> {
         let (txid, relies_on) = (baton.outpoint.txid, baton.relies_on);
         let sealed = self.chain.last_seal().map_or(Height::ZERO, |seal| seal.block().height);
-        if !self.chain.on_best_chain(relies_on) && relies_on.height > sealed {
-            return Err(Finding::BlockMissing(txid, relies_on));
+        match self.chain.recorded_at(relies_on) {
+            Found(recorded) if recorded >= baton.paid => {}
+            NotKept => return Err(Finding::BlockMissing(txid, relies_on)),
+            Absent if relies_on.height > sealed => return Err(Finding::BlockMissing(txid, relies_on)),
+            Found(_) | Absent => return Err(Finding::Unfounded(txid, relies_on)),
         }
-        if self.chain.recorded_at(relies_on) < Some(baton.paid) {
-            return Err(Finding::Unfounded(txid, relies_on));
-        }
-        if self.chain.fees_earned(relies_on, baton.paid) != Some(baton.fees) {
-            return Err(Finding::WrongFees(txid));
+        match self.chain.fees_earned(relies_on, baton.paid) {
+            Found(fees) if fees == baton.fees => {}
+            Found(_) => return Err(Finding::WrongFees(txid)),
+            Absent | NotKept => return Err(Finding::BlockMissing(txid, relies_on)),
         }
         // The books hold each payout to the last limit that was posted. They keep only its halves.
         if posted.limit.0 / 2 != self.chain.params_at(relies_on.height).daily_fee_limit.0 / 2 {
@@ -277,8 +280,9 @@ impl Replayed {
         let params = &self.chain.genesis().params;
         let epochs = (1..=params.epoch_closed_by(self.chain.tip().height).0).map(Epoch);
         epochs.filter(|&epoch| self.chain.office_of(epoch).is_none()).filter_map(|epoch| {
-            let closing_block = self.chain.id_at(params.closing_height(epoch))?;
-            self.chain.newest_election(closing_block).filter(|set| set.epoch() == epoch)
+            self.chain
+                .election_by(self.chain.tip(), params.closing_height(epoch))
+                .filter(|set| set.epoch() == epoch)
         })
     }
 
@@ -340,8 +344,7 @@ impl Replayed {
 
     /// What Larkspur has credited from Basalt blocks that came after the end of the vault history.
     fn credited_since(&self, basalt: &VaultHistory) -> Sats {
-        let newest_first =
-            (1..=self.chain.tip().height.0).rev().map_while(|height| self.chain.block_at(Height(height)));
+        let newest_first = self.chain.blocks_down_from(self.chain.tip().height);
         let recent = newest_first.take_while(|block| block.header.basalt_height > basalt.height());
         let credits = recent.flat_map(|block| block.body.credits);
         credits.filter(|credit| credit.basalt_height > basalt.height()).map(|credit| credit.amount).sum()

@@ -213,7 +213,7 @@ impl Follower {
 
     /// Notes how far Basalt had got when both layers signed for the sealed block.
     pub fn follow_seals(&mut self, chain: &Chain) {
-        let buried = chain.header(chain.sealed()).map(|header| header.basalt_height);
+        let buried = Some(chain.sealed_header().basalt_height);
         // Headers repeat the vault's first height until a later one is buried.
         let buried = buried.filter(|&height| height > self.genesis.basalt.height);
         self.reached = buried.map(|height| height.plus(BURIED_DEPTH - 1)).unwrap_or_default();

@@ -6,6 +6,7 @@
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Lookup::Found;
 use chain::{Body, Chain, PaidAddress, Payment};
 use policy::tx::deposit::Deposit;
 use policy::view::announcement::Announcement;
@@ -83,7 +84,7 @@ impl Credits {
             if height == Height::ZERO || (height <= span.last && Some(height) <= chain.pruned_height()) {
                 break;
             }
-            let Some(block) = chain.block_at(height) else {
+            let Found(block) = chain.block_at(height) else {
                 if height > span.last {
                     // The chain has jumped to a snapshot.
                     (span, is_news) = (Span { unread: sealed, last: sealed, ..span }, true);

@@ -101,9 +101,7 @@ impl DepositLog {
     ) {
         self.rereads.before_snapshot.block_connected(&block, books, chain);
         self.rereads.block_connected(block, books, tracker);
-        if let Some(sealed) = chain.header(chain.sealed()) {
-            self.rereads.look_back.prune(sealed.basalt_height.min(books.height()));
-        }
+        self.rereads.look_back.prune(chain.sealed_header().basalt_height.min(books.height()));
         for height in tracker.sightings.blocks_naming(books.height()) {
             let sightings = chain.address_records(height.minus(1)).take(1).flat_map(|block| block.sightings);
             for sighting in sightings.filter(|it| it.height == books.height()) {

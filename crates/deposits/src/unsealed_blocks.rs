@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use chain::Lookup::Found;
 use chain::{Chain, Sighting, Watch};
 use primitives::{BlockId, Height};
 
@@ -25,7 +26,7 @@ impl UnsealedBlocks {
         if before == self.span {
             return new;
         }
-        let old_tip = before.map(|(_, tip)| tip).filter(|&it| chain.id_at(it.height) == Some(it));
+        let old_tip = before.map(|(_, tip)| tip).filter(|&it| matches!(chain.on_best_chain(it), Found(())));
         let read = old_tip.map_or(floor, |it| it.height.max(floor));
         self.watches.retain(|_, height| floor < *height && *height <= read);
         self.sightings.retain(|_, height| floor < *height && *height <= read);

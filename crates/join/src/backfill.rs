@@ -1,6 +1,7 @@
 //! Fetching the blocks below a snapshot, newest first, once the node that joined by it has caught up. Another thread checks and stores them.
 
 use borsh::BorshDeserialize;
+use chain::Lookup::Found;
 use chain::{Block, Chain, Seal};
 use primitives::{BlockId, Millis, Sender, codec};
 use store::SharedStore;
@@ -84,9 +85,12 @@ impl Backfill {
 
 /// The `newest` block and its nearest ancestors, after their seatings. `None` unless that block is sealed on `chain`.
 pub(crate) fn page(chain: &Chain, newest: BlockId) -> Option<Vec<u8>> {
-    let first = chain.block(newest).filter(|_| newest.height <= chain.sealed().height)?;
+    let Found(first) = chain.block(newest).filter(|_| newest.height <= chain.sealed().height) else {
+        return None;
+    };
     let (mut bytes, mut oldest) = (Vec::new(), newest.height);
-    for block in std::iter::successors(Some(first), |it| chain.block(it.header.parent_id())).take(PAGE_BLOCKS)
+    for block in
+        std::iter::once(first).chain(chain.blocks_down_from(newest.height.minus(1))).take(PAGE_BLOCKS)
     {
         bytes.extend(encode(&block));
         oldest = block.header.height;

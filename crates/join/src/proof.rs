@@ -1,6 +1,7 @@
 //! The way from the block that the anchor relies on to a snapshot's commitment.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Lookup::Found;
 use chain::{Body, Chain, Header};
 use primitives::{BlockId, Height, codec};
 use snapshot::Commitment;
@@ -21,17 +22,19 @@ pub struct SnapshotProof {
 impl SnapshotProof {
     /// For the newest snapshot that `chain` keeps and that `end` can vouch for.
     pub fn of(chain: &Chain, end: BlockId) -> Option<Self> {
-        if !chain.on_best_chain(end) {
-            return None;
-        }
+        let Found(()) = chain.on_best_chain(end) else { return None };
         let carriers = crate::state::carriers(chain).into_iter().map(|carrier| carrier.height);
         let first = carriers.filter(|&it| it <= end.height).max()?;
         if end.height.0 - first.0 >= MAX_HEADERS as u64 {
             return None;
         }
-        let headers =
-            (first.0..=end.height.0).map(|it| chain.header_at(Height(it))).collect::<Option<_>>()?;
-        Some(Self { headers, body: chain.block_at(first)?.body })
+        let Found(carrier) = chain.block_at(first) else { return None };
+        let mut headers = Vec::new();
+        for height in first.0..=end.height.0 {
+            let Found(header) = chain.header_at(Height(height)) else { return None };
+            headers.push(header);
+        }
+        Some(Self { headers, body: carrier.body })
     }
 
     /// The commitment, if the headers are one chain from its block to `end`.

@@ -7,6 +7,7 @@
 //! to validate are the terms: that they rely on what is final, and do not stall the queue.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Lookup::Found;
 use chain::Relation;
 use primitives::{BlockId, Epoch, FeeRate, Millis};
 use vault::{SpendPath, Tier, Vault};
@@ -100,14 +101,14 @@ fn validate_payout(
 ) -> Result<Approved, Refusal> {
     let (chain, baton, relies_on) = (view.chain, view.books.baton(), terms.relies_on);
     let is_sealed = relies_on.height <= chain.sealed().height;
-    require(chain.on_best_chain(relies_on), Refusal::NotSealed)?;
+    require(matches!(chain.on_best_chain(relies_on), Found(())), Refusal::NotSealed)?;
     if !is_sealed {
         validate_unsealed(view, lock, terms)?;
     }
     let newest = if is_sealed { chain.sealed() } else { chain.deep() };
     require(newest.height.since(relies_on.height) <= recent_blocks(view), Refusal::StaleSeal)?;
     // The baton's count of paid withdrawals means something only on the chain that it relies on.
-    let extends_baton = chain.on_best_chain(baton.relies_on) && baton.relies_on.height <= relies_on.height;
+    let extends_baton = matches!(chain.descends(relies_on, baton.relies_on), Found(()));
     require(extends_baton, Refusal::OffParentsChain)?;
     require(view.vault_of(terms.to).is_some(), Refusal::UnknownEpoch)?;
     require(terms.to >= view.destination(), Refusal::OutOfOffice)?;

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use chain::Lookup::Found;
 use chain::{
     Added, Block, BlockError, Chain, Genesis, NotYet, OpenError, Place, Prechecked, Relation, Rules, Seal,
     SealError, Update,
@@ -91,7 +92,7 @@ impl Context {
 
     /// Whether the block is unknown, and could still join our chain.
     pub(crate) fn lacks(&self, block: BlockId) -> bool {
-        !self.chain.knows(block) && self.chain.relation(block, self.chain.sealed()) != Relation::Conflicting
+        self.chain.awaits(block)
     }
 
     /// The key of the device in office that `peer` has proved, if any.
@@ -188,9 +189,9 @@ impl Context {
     ///
     /// If the others went round the set that is in office here, that set attests nothing more, and only Basalt can vouch for their blocks.
     fn settle_if_paid_from(&mut self, block: BlockId) -> bool {
-        let paid_from =
-            self.custody.finality().paid_from().and_then(|top| self.chain.ancestor(top, block.height));
-        paid_from == Some(block) && self.chain.settle(block).map(|update| self.report_update(update)).is_ok()
+        let paid_from = self.custody.finality().paid_from().map(|top| self.chain.descends(top, block));
+        matches!(paid_from, Some(Found(())))
+            && self.chain.settle(block).map(|update| self.report_update(update)).is_ok()
     }
 
     /// Sends the newest seal to those of `peers` that may lack it.

@@ -1,5 +1,6 @@
 //! What a device knows besides the votes, and how it validates a candidate against that.
 
+use chain::Lookup::Found;
 use chain::{Chain, Relation, SealError, Statement};
 use primitives::{BasaltHeight, BlockId, Epoch, Height, Now, SealNumber};
 use signer::Candidate;
@@ -64,8 +65,8 @@ impl World<'_> {
     /// The members' attestations are not enough, or a hostile committee could have a short private fork sealed. That would
     /// undo withdrawals at depth 12, and let it elect itself for ever with no more hashrate.
     pub(crate) fn finds_deep(&self, block: BlockId) -> bool {
-        let is_relied_on = |&other: &BlockId| self.chain.ancestor(other, block.height) == Some(block);
-        (self.chain.on_best_chain(block) && block.height <= self.chain.deep().height)
+        let is_relied_on = |&other: &BlockId| matches!(self.chain.descends(other, block), Found(()));
+        (matches!(self.chain.on_best_chain(block), Found(())) && block.height <= self.chain.deep().height)
             || self.must_agree.iter().any(is_relied_on)
     }
 

@@ -8,6 +8,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Script, Txid};
 use books::records::PayoutRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Lookup::Found;
 use chain::{Action, Block, Chain, Credit, MAX_BLOCK_CREDITS, MAX_BLOCK_REQUESTS, Reference, Request};
 use custody::Custody;
 use primitives::{Digest, Height, Key, Seq};
@@ -141,7 +142,7 @@ impl Index {
         let mut work = 0;
         while height < chain.sealed().height
             && work < STEP
-            && let Some(block) = chain.block_at(height.next())
+            && let Found(block) = chain.block_at(height.next())
         {
             height = height.next();
             work += 1 + block.body.credits.len() + block.body.requests.len();

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use chain::Lookup::Found;
 use chain::{Action, Chain, DAY_SLOTS, Request, Watch};
 use primitives::{Epoch, Height, Key, Now, RequestId, Sats, SecretKey};
 use replica::{Needs, Replica};
@@ -134,11 +135,11 @@ impl Spending {
     /// restart nor a new disk renews the budget.
     fn so_far(day: u64, account: Key, chain: &Chain) -> Result<Self, Unsponsored> {
         let lacked = chain.newest_missing_block();
-        if lacked.is_some_and(|it| chain.header(it).is_none_or(|it| it.slot.0 / DAY_SLOTS >= day)) {
+        if lacked.is_some_and(|it| !matches!(chain.header(it), Found(it) if it.slot.0 / DAY_SLOTS < day)) {
             return Err(Unsponsored::LacksBlocks);
         }
         let fee = |it: &Request| if let Action::Watch { fee, .. } = it.action { Some(fee) } else { None };
-        let blocks = (1..=chain.tip().height.0).rev().map_while(|height| chain.block_at(Height(height)));
+        let blocks = chain.blocks_down_from(chain.tip().height);
         let requests =
             blocks.take_while(|it| it.header.slot.0 / DAY_SLOTS >= day).flat_map(|it| it.body.requests);
         let recorded = requests.filter(|it| it.account == account).filter_map(|it| fee(&it));

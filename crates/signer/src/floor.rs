@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Lookup::Found;
 use chain::{Chain, Statement};
 use primitives::{BasaltHeight, BlockId, Digest, Epoch, Millis, SealNumber, Signature};
 
@@ -25,13 +26,14 @@ const ANSWER_MAX_AGE: Millis = Millis(2_000);
 /// It seats the newest election, since a lost seating could otherwise come back later and void the locks of that time.
 pub fn recovery_statement(chain: &Chain, floor: BlockId) -> Option<Statement> {
     let (sitting, office) = (chain.office().epoch(), chain.newest_election(floor)?.epoch());
+    let Found(basalt_height) = chain.header(floor).map(|it| it.basalt_height) else { return None };
     Some(Statement {
         number: SealNumber(floor.height.plus(office.0.into()).0),
         block: floor,
         sitting,
         office,
         proposer_order: (0..=u8::MAX).take(chain.federation().devices().len()).collect(),
-        basalt_height: chain.header(floor)?.basalt_height,
+        basalt_height,
     })
 }
 

@@ -17,6 +17,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use chain::Lookup::Found;
 use chain::{Chain, Office, RequestStatus};
 use primitives::{BasaltHeight, BlockId, Digest, Epoch, Key, Millis, RequestId, StatementId};
 use vault::Federation;
@@ -441,7 +442,7 @@ impl State {
     /// Such a payout has spent the baton of every payout that the device signed before it started, and lies above every height that it stated.
     fn is_stamp_paid_from(&self, chain: &Chain) -> bool {
         self.stamped_block(chain).zip(self.basalt.paid_from).is_some_and(|(stamped, paid_from)| {
-            chain.ancestor(paid_from, stamped.height) == Some(stamped)
+            matches!(chain.descends(paid_from, stamped), Found(()))
                 && paid_from.height <= chain.sealed().height
         })
     }

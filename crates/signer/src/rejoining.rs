@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use chain::Lookup::{Absent, Found};
 use chain::{Action, BURIED_DEPTH, Chain, Request, Seal};
 use primitives::{BlockId, Digest, Key, Millis};
 
@@ -361,7 +362,9 @@ impl Signer {
         let recovering =
             state.permits(chain, own, Act::Recover).ok().map(|()| state.floors.others().len() + 1);
         let is_able = recovering >= Some(chain.federation().threshold());
-        let is_stranded = |block: BlockId| block.height <= chain.deep().height && !chain.on_best_chain(block);
+        let is_stranded = |block: BlockId| {
+            block.height <= chain.deep().height && matches!(chain.on_best_chain(block), Absent)
+        };
         let is_overdue = state.seals_stopped_for(now) >= LONGEST_WAIT;
         let needs_operator_at = match wait {
             Wait::KeyInUse | Wait::Founders | Wait::OldWords => Millis::MAX,
@@ -417,8 +420,8 @@ impl Signer {
 
 /// Whether Basalt should long have buried a payout that relies on the device's stamp.
 fn is_payout_overdue(state: &State, chain: &Chain) -> bool {
-    let stamped = state.stamped_block(chain).and_then(|block| chain.header(block));
-    stamped.is_some_and(|it| state.basalt.height >= it.basalt_height.plus(4 * BURIED_DEPTH))
+    let stamped = state.stamped_block(chain).map(|block| chain.header(block));
+    matches!(stamped, Some(Found(it)) if state.basalt.height >= it.basalt_height.plus(4 * BURIED_DEPTH))
 }
 
 /// The device whose record a confirmation would make warm.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Chain, Relation, SealError};
+use chain::{Chain, SealError};
 use primitives::{BasaltHeight, Epoch, Key, Millis, codec};
 
 use crate::frontier::Frontier;
@@ -117,7 +117,5 @@ fn is_proved(chain: &Chain, lock: &Lock) -> bool {
 /// Twins can evict a lock's block after the lock was checked, and a liar could then hold the only copy.
 fn lacks_block_of(chain: &Chain, lock: &Lock) -> bool {
     let statement = &lock.candidate.statement;
-    statement.number > chain.last_seal_number()
-        && !chain.knows(statement.block)
-        && chain.relation(statement.block, chain.sealed()) != Relation::Conflicting
+    statement.number > chain.last_seal_number() && chain.awaits(statement.block)
 }

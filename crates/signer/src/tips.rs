@@ -3,6 +3,7 @@
 //! It lives in the anchor alone. A member that has lost its anchor would not believe its disk, so no attestation waits for one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Lookup::Found;
 use chain::{Chain, Relation};
 use primitives::{BasaltHeight, BlockId, codec};
 
@@ -23,7 +24,7 @@ pub(crate) struct Tips {
 
 /// Whether `block` is `base` or descends from it.
 pub(crate) fn extends(chain: &Chain, block: BlockId, base: BlockId) -> bool {
-    chain.ancestor(block, base.height) == Some(base)
+    matches!(chain.descends(block, base), Found(()))
 }
 
 /// Whether a rival of `block` is final.
@@ -112,7 +113,9 @@ impl Attested {
     pub(crate) fn attest(&mut self, chain: &Chain, block: BlockId) {
         self.has_attested = true;
         self.follow(chain);
-        self.reach(chain.header(block).map_or(BasaltHeight::ZERO, |header| header.basalt_height));
+        if let Found(header) = chain.header(block) {
+            self.reach(header.basalt_height);
+        }
         if !self.tips.add(chain, block) {
             self.forget();
         }

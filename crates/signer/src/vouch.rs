@@ -86,7 +86,7 @@ pub(crate) fn sets_to_ask(chain: &Chain, block: BlockId) -> Option<Vec<&SignerSe
     while newest.epoch() > office.epoch() {
         sets.push(newest);
         let closing = chain.genesis().params.closing_height(newest.epoch());
-        newest = chain.newest_election(chain.ancestor(block, closing.minus(1))?)?;
+        newest = chain.election_by(block, closing.minus(1))?;
     }
     Some(sets)
 }

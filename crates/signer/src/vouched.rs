@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 
 use chain::Chain;
+use chain::Lookup::{Absent, Found};
 use primitives::{BlockId, Digest, Key};
 
 use crate::canvass::Shortfall;
@@ -47,7 +48,7 @@ impl State {
             && !self.may_yet_found(chain)
             && match self.vouched {
                 Vouched::No => true,
-                Vouched::For { block, is_named } => !is_named && !chain.on_best_chain(block),
+                Vouched::For { block, is_named } => !is_named && matches!(chain.on_best_chain(block), Absent),
                 Vouched::Passed => false,
             }
     }
@@ -59,7 +60,8 @@ impl State {
             && is_before_every_deadline(chain, buried_office, self.basalt.height)
         {
             let mut vouched = self.canvass.vouched(chain, self.basalt.height);
-            let found = vouched.find(|&it| chain.on_best_chain(it) && self.extends_record(chain, it));
+            let found = vouched
+                .find(|&it| matches!(chain.on_best_chain(it), Found(())) && self.extends_record(chain, it));
             drop(vouched);
             if let Some(block) = found {
                 tracing::info!("the members vouch that nothing beside or above {block} can be final");

@@ -1,5 +1,6 @@
 //! The requests by which a member keeps its [tips](crate::tips), and [vouches](crate::vouch) for a cold device.
 
+use chain::Lookup::Found;
 use chain::{Chain, Relation};
 use primitives::{BlockId, Digest, Key, SecretKey};
 
@@ -66,7 +67,11 @@ impl Signer {
     /// A restored machine whose clock is slow could otherwise mine an old block again, and take it for a young one.
     pub fn proof_of_youth(&self, chain: &Chain) -> Option<Key> {
         let Shared { attested, state, .. } = &*self.lock();
-        let has_one = attested.doubt.as_ref()?.young.is_some_and(|block| chain.on_best_chain(block));
+        let has_one = attested
+            .doubt
+            .as_ref()?
+            .young
+            .is_some_and(|block| matches!(chain.on_best_chain(block), Found(())));
         if has_one || self.keys.0.is_empty() || self.device_key(chain).is_some() {
             return None;
         }

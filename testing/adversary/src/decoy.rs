@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use chain::testing::Kept;
 use chain::{SAVED_DEPTH, Seal, Statement};
 use primitives::{BlockHash, BlockId, Height, Millis};
 use replica::wire::{Batch, Direct, Status, Timestamp};
@@ -92,8 +93,9 @@ fn is_time(cx: &AttackContext) -> bool {
         return false;
     }
     let soon = genesis.slot_at(cx.now.wall)..=genesis.slot_at(cx.now.wall + LEAD);
-    let mut pools =
-        (0..SAVED_DEPTH).filter_map(|back| chain.header_at(tip.minus(back))).map(|header| header.rig);
+    let mut pools = (0..SAVED_DEPTH)
+        .filter_map(|back| chain.header_at(tip.minus(back)).at_hand())
+        .map(|header| header.rig);
     chain.open_election().0 % 2 == 1
         || pools.any(|rig| chain.lottery().next_win(rig, chain::Hashrate::MAX, soon.clone()).is_some())
 }

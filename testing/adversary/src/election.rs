@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use chain::testing::Kept;
 use chain::{Attestation, Statement};
 use primitives::{BlockId, Millis};
 use replica::wire::{Direct, Gossip};
@@ -65,10 +66,12 @@ impl Rigging {
                     return Some((seating, attestations));
                 }
                 let late = Statement { office: seating.sitting, ..seating };
-                (!chain.on_best_chain(block) && is_backed(cx, &late, attestations, &[sitting]))
-                    .then_some((late, attestations))
+                (chain.on_best_chain(block).at_hand().is_none()
+                    && is_backed(cx, &late, attestations, &[sitting]))
+                .then_some((late, attestations))
             })?;
-        let wait = if chain.on_best_chain(statement.block) { Millis::ZERO } else { POLKA_LASTS };
+        let wait =
+            if chain.on_best_chain(statement.block).at_hand().is_some() { Millis::ZERO } else { POLKA_LASTS };
         Some((Forgery::start(cx, statement, attestations), cx.now.steady + wait))
     }
 }

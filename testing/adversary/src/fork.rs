@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use chain::testing::Kept;
 use chain::{Annex, Ballot, Header, Seal};
 use primitives::{BlockHash, BlockId, Height, Millis, Slot};
 use replica::wire::Direct;
@@ -43,7 +44,8 @@ impl Branch {
     fn ballot(&self, chain: &chain::Chain) -> Ballot {
         let params = &chain.genesis().params;
         let epoch = params.epoch_closed_by(self.end.height).next();
-        let hash_at = |height| self.hashes.get(&height).copied().or_else(|| Some(chain.id_at(height)?.hash));
+        let hash_at =
+            |height| self.hashes.get(&height).copied().or_else(|| Some(chain.id_at(height).at_hand()?.hash));
         Ballot {
             epoch,
             closing: Ballot::looks_back_to(epoch).and_then(|it| hash_at(params.closing_height(it))),
@@ -81,7 +83,7 @@ impl Forks {
     fn mine(&mut self, cx: &mut AttackContext) -> Option<BlockId> {
         let (node, base) = (cx.node, cx.node.chain.sealed());
         self.branch.take_if(|branch| branch.base != base);
-        let start = node.chain.header(base)?;
+        let start = node.chain.header(base).at_hand()?;
         let branch = self.branch.get_or_insert(Branch {
             base,
             end: start,
@@ -122,7 +124,7 @@ impl Forks {
         if self.forgery.is_none()
             && cx.device().is_some()
             && chain.knows(block)
-            && !chain.on_best_chain(block)
+            && chain.on_best_chain(block).at_hand().is_none()
         {
             let statement = forgery::statement(cx, block);
             self.forgery = Some(Forgery::start(cx, statement, &[]));

@@ -12,6 +12,7 @@ use bitcoin::{OutPoint, Transaction, TxOut};
 use books::basalt::BasaltTx;
 use books::coins::CONNECTOR;
 use borsh::BorshDeserialize;
+use chain::testing::Kept;
 use chain::testing::{Network, Setup, account, device, recipient};
 use chain::{Chain, Params, Request, SAVED_DEPTH};
 use custody::Custody;
@@ -197,7 +198,7 @@ impl Scene {
     /// No mutation can guess a hash, so a block is named by its height.
     pub(crate) fn aim(&self, mut terms: Terms) -> Terms {
         if let Terms::Payout(PayoutTerms { relies_on, .. }) = &mut terms {
-            *relies_on = self.chain.id_at(relies_on.height).unwrap_or(*relies_on);
+            *relies_on = self.chain.id_at(relies_on.height).kept().unwrap_or(*relies_on);
         }
         terms
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use books::basalt::BasaltTx;
+use chain::testing::Kept;
 use chain::testing::{Network, Setup, device, federation, recipient};
 use chain::{BURIED_DEPTH, Body, Chain, Header, Params, SAVED_DEPTH, Seal, Statement};
 use custody::testing::{Draft, ScriptedBasalt};
@@ -69,7 +70,7 @@ impl Fixture {
 
     /// The highest named block of the best chain, up to `limit`.
     pub(crate) fn newest(&self, chain: &Chain, limit: BlockId) -> Option<Block> {
-        let is_there = |id: BlockId| id.height <= limit.height && chain.on_best_chain(id);
+        let is_there = |id: BlockId| id.height <= limit.height && chain.on_best_chain(id).found();
         Block::ALL.into_iter().rfind(|&block| is_there(self.id(block)))
     }
 

@@ -5,6 +5,7 @@
 //! then is that a node keeps what it has sealed, and stops signing if the two seals conflict.
 
 use chain::Block;
+use chain::testing::Kept;
 use primitives::Now;
 use rand::Rng;
 use replica::{Replica, SyncState};
@@ -42,7 +43,7 @@ impl Victim<'_> {
     fn seal_an_ancestor(self, depth: u64) -> Option<Violation> {
         let Self { topology, host, replica, .. } = self;
         let last = replica.chain().last_seal()?.clone();
-        let ancestor = replica.chain().id_at(last.block().height.minus(depth))?;
+        let ancestor = replica.chain().id_at(last.block().height.minus(depth)).at_hand()?;
         _ = replica.add_seal(forgery::seal(topology, replica.chain(), ancestor));
         (replica.chain().last_seal() != Some(&last)).then_some(Violation::SealWentBack(host))
     }
@@ -54,7 +55,9 @@ impl Victim<'_> {
         let length = rng.random_range(1..=2 * depth);
         let branch = forgery::branch(topology, chain, told.height.minus(depth), length, now, rng)?;
         // The spare rig may have mined this very block before, in a fork that won.
-        let is_rival = |first: &&Block| first.id().height <= told.height && !chain.on_best_chain(first.id());
+        let is_rival = |first: &&Block| {
+            first.id().height <= told.height && chain.on_best_chain(first.id()).at_hand().is_none()
+        };
         let theirs = branch.first().filter(is_rival).and(branch.last())?.id();
         let seal = forgery::seal(topology, chain, theirs);
 

@@ -1,5 +1,6 @@
 //! Blocks and seals that no process made. The simulation holds every key, and the spare rig.
 
+use chain::testing::Kept;
 use chain::testing::device;
 use chain::{Attestation, Block, Chain, Hashrate, Seal, Statement, precommit_digest};
 use primitives::{BlockId, Height, Now};
@@ -17,7 +18,7 @@ pub(crate) fn branch(
     rng: &mut SeededRng,
 ) -> Option<Vec<Block>> {
     let (genesis, (rig, owner)) = (chain.genesis(), topology.spare_rig());
-    let mut parent = chain.header_at(base)?;
+    let mut parent = chain.header_at(base).at_hand()?;
     let next = |_| {
         let slots = parent.slot.next()..=genesis.slot_at(now.wall);
         let ticket = chain.lottery().next_win(rig, Hashrate::MAX, slots)?;

@@ -1,6 +1,7 @@
 //! Operators who follow the runbook after a reboot, or after a deep reorg of Basalt has undone a credit.
 
 use chain::BURIED_DEPTH;
+use chain::testing::Kept;
 use custody::Awaits;
 use primitives::{Millis, Sats, Weight};
 use replica::{Order, Override};
@@ -133,7 +134,7 @@ fn has_no_other_way(
                         .finality()
                         .must_agree(it.chain())
                         .iter()
-                        .all(|&block| it.chain().on_best_chain(block))
+                        .all(|&block| it.chain().on_best_chain(block).at_hand().is_some())
                 });
             !can_seal && honest.iter().filter(|host| !refusers.contains(host)).count() < meets_every_seal
         }

@@ -4,6 +4,7 @@ use audit::{Finding, Replay, Report, VaultHistory};
 use basalt_headers::Tip;
 use books::basalt::BasaltBlock;
 use books::rescan::Rescan;
+use chain::testing::Kept;
 use chain::{BURIED_DEPTH, Seal};
 use primitives::{BasaltHeight, Height, Millis};
 use store::{MemoryStore, SharedStore};
@@ -47,7 +48,7 @@ impl Cluster {
         let end = seals.iter().map(Seal::block).fold(history.relies_on(), Ord::max).height;
         let mut replay = Replay::open(self.genesis().clone(), memory.clone()).expect("genesis is sound");
         let blocks: Vec<_> = (replay.height().next().0..=end.0)
-            .map(|height| chain.block_at(Height(height)))
+            .map(|height| chain.block_at(Height(height)).at_hand())
             .collect::<Option<_>>()?;
         let precheck = replay.prechecker();
         let replayed = replay.expect(seals).and_then(|()| {

@@ -4,6 +4,7 @@ use primitives::{BasaltHeight, Epoch, Height, Sats, SecretKey};
 use vault::SignerSet;
 
 use super::Chain;
+use super::Lookup::Found;
 use crate::rules::watches;
 use crate::state::tables::{FIRST_EXTENDED, WATCHES, WATCHES_AND_SIGHTINGS};
 use crate::types::{Block, Body, Credit, Extension, Header, RequestError, Sighting, Watch};
@@ -32,7 +33,7 @@ impl Chain {
         let heights =
             std::iter::successors(self.next_address_records(after), |&it| self.next_address_records(it));
         heights.map_while(|height| {
-            let Some(block) = self.block_at(height) else {
+            let Found(block) = self.block_at(height) else {
                 let (basalt_height, watches) = WATCHES.get(&*self.store, &height)?;
                 return Some(AddressRecords { height, basalt_height, watches, sightings: Vec::new() });
             };
@@ -69,7 +70,9 @@ impl Chain {
         }
         let last =
             FIRST_EXTENDED.get(&*self.store, &()).map_or(self.sealed().height, |it| it.height.minus(1));
-        self.header_at(last).map(|header| header.basalt_height)
+        // Snapshots and pruning both keep that header.
+        let Found(header) = self.header_at(last) else { return None };
+        Some(header.basalt_height)
     }
 
     /// Whether `credit` was due by then. Those blocks had no place for sightings.

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use primitives::{BlockId, Now};
 
 use super::Chain;
+use super::Lookup::Found;
 use super::fork_choice::Update;
 use crate::types::Credit;
 
@@ -17,9 +18,8 @@ impl Chain {
     ///
     /// Funds are lost unless both layers have signed for `block`, since its credits could be invented.
     pub fn endorse(&mut self, block: BlockId, now: Now) -> Update {
-        let has_begun = self
-            .header(block)
-            .is_some_and(|it| it.slot <= self.genesis.slot_at(now.wall.max(self.clock_floor)));
+        let present = self.genesis.slot_at(now.wall.max(self.clock_floor));
+        let has_begun = matches!(self.header(block), Found(it) if it.slot <= present);
         if block.height <= self.sealed().height || !has_begun {
             return Update::default();
         }

@@ -6,6 +6,7 @@ use primitives::{BlockId, Height};
 use store::Store;
 
 use super::Chain;
+use super::Lookup::Found;
 use crate::rules::WonBlock;
 use crate::state::SealLog;
 use crate::state::tables::{self, BEST, BLOCKS, HISTORY_AFTER};
@@ -15,7 +16,11 @@ impl Chain {
     /// The next block to [add](Self::add_old_blocks). `None` once it has them all.
     pub fn newest_missing_block(&self) -> Option<BlockId> {
         let height = Some(self.first_height()).filter(|&it| it > Height::ZERO)?;
-        self.id_at(height).or_else(|| Some(self.header_at(height.next())?.parent_id()))
+        match (self.id_at(height), self.header_at(height.next())) {
+            (Found(id), _) => Some(id),
+            (_, Found(child)) => Some(child.parent_id()),
+            _ => None,
+        }
     }
 
     /// The seatings that this node has of the blocks with these heights.

@@ -7,6 +7,7 @@ use primitives::{BasaltHeight, BlockHash, BlockId, Epoch, Height};
 use store::Sieve;
 
 use super::Chain;
+use super::Lookup::Found;
 use crate::state::tables::{
     BEST, BLOCKS, CANCELLED, FIRST_EXTENDED, HISTORY_AFTER, LATER_PAYMENTS, REFERENCES, REQUESTS, TERMS,
     WATCHES, WATCHES_AND_SIGHTINGS, WITHDRAWALS,
@@ -44,8 +45,7 @@ impl Chain {
 
     /// The Basalt height of that block. No deleted block has credited what reached the vault above it.
     pub fn pruned_basalt_height(&self) -> Option<BasaltHeight> {
-        let height = self.pruned_height()?;
-        Some(self.header_at(height).unwrap_or_else(|| self.tip_header()).basalt_height)
+        self.pruned_height().map(|height| self.basalt_height_by(height))
     }
 
     /// What may go if no reorg undoes the Basalt block at `deep`. `None` if that is no block which the node still has.
@@ -55,7 +55,8 @@ impl Chain {
         let (store, params) = (&*self.store, &self.genesis.params);
         let oldest = self.oldest_block()?;
         let commitments = self.commitments().map(|(_, it)| it).take_while(|it| it.block.height > oldest);
-        let base = self.header(commitments.into_iter().find(|it| it.basalt_height <= deep)?.block)?;
+        let base = commitments.into_iter().find(|it| it.basalt_height <= deep)?.block;
+        let Found(base) = self.header(base) else { return None };
         // No payout to a set relies on a block from before its election.
         let relied_on = params.closing_height(base.holder);
         let turnouts = self.sealed_state.turnouts.iter().take_while(|it| it.closing.height <= base.height);
@@ -73,7 +74,8 @@ impl Chain {
             Some(needed) => left_out.height.min(needed.minus(1)),
             None => left_out.height,
         };
-        Some(Horizon { header: self.header_at(height).filter(|_| height >= oldest)?, first_watched })
+        let Found(header) = self.header_at(height) else { return None };
+        (height >= oldest).then_some(Horizon { header, first_watched })
     }
 
     fn oldest_block(&self) -> Option<Height> {

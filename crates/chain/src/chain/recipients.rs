@@ -12,6 +12,7 @@ use primitives::{BlockId, Epoch, Height};
 use vault::{SignerSet, Vault};
 
 use super::Chain;
+use super::Lookup::Found;
 use crate::types::{Action, Block, Header, Peg, SAVED_DEPTH};
 
 /// The addresses that this node has derived since it started.
@@ -63,7 +64,7 @@ impl Chain {
             |block: Block| self.wrongly_pays(&block, |it| self.is_of_winners(it, &block.header));
         let accepted = self.tree.accepted().map(|(id, _)| id);
         let unchecked = accepted.filter(|id| id.height >= from && !endorsed.contains(id));
-        unchecked.filter(|&id| self.block(id).is_some_and(pays_winners)).collect()
+        unchecked.filter(|&id| matches!(self.block(id).map(pays_winners), Found(true))).collect()
     }
 
     fn wrongly_pays(&self, Block { header, body, .. }: &Block, is_vault: impl Fn(&Script) -> bool) -> bool {
@@ -79,8 +80,8 @@ impl Chain {
     fn is_of_winners(&self, script: &Script, header: &Header) -> bool {
         self.derived.sets.get(script).is_some_and(|set| {
             let deep = self.ancestor(header.parent_id(), header.height.minus(SAVED_DEPTH));
-            let is_newest =
-                deep.into_iter().chain([header.parent_id()]).any(|it| self.newest_election(it) == Some(set));
+            let is_newest_at = |block| self.newest_election(block) == Some(set);
+            let is_newest = matches!(deep.map(is_newest_at), Found(true)) || is_newest_at(header.parent_id());
             let is_to_be_named =
                 set.epoch() <= self.office().epoch() && self.sealed_state.set_of(set.epoch()) == Some(set);
             header.height >= self.first_covered(set.epoch()) && (is_newest || is_to_be_named)

@@ -3,6 +3,7 @@
 use primitives::{BlockId, Key, Sats};
 
 use super::Chain;
+use super::Lookup::Found;
 use crate::mempool::Mempool;
 use crate::rules::{Admission, spenders};
 use crate::state::UsedReferences;
@@ -33,7 +34,8 @@ impl Chain {
         if self.tree.on_best(block) {
             return self.references.up_to(block.height);
         }
-        let known = self.side_references.take().filter(|known| self.on_best_chain(known.fork));
+        let known =
+            self.side_references.take().filter(|known| matches!(self.on_best_chain(known.fork), Found(())));
         let is_known = |id| known.as_ref().is_some_and(|known| known.block == id);
         let (mut unread, mut base) = (Vec::new(), block);
         for (id, node) in

@@ -80,7 +80,7 @@ impl Chain {
     /// What the next block should undo, if anything.
     pub(super) fn next_rewind(&self, peg: &dyn Peg) -> Option<Rewind> {
         let newest = self.tip_state.last_credit.clone().filter(|credit| peg.has_undone(credit))?;
-        let blocks = (1..=self.tip().height.0).rev().map_while(|height| self.block_at(Height(height)));
+        let blocks = self.blocks_down_from(self.tip().height);
         let mut recorded = blocks.flat_map(|block| block.body.credits.into_iter().rev());
         let mut rewind = Rewind { undone: Vec::new(), kept: Some(newest) };
         while rewind.undone.len() < MAX_UNDONE_CREDITS

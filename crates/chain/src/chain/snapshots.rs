@@ -7,6 +7,7 @@ use snapshot::Commitment;
 use vault::{Seat, SignerSet};
 
 use super::Chain;
+use super::Lookup::Found;
 use crate::rules::snapshots;
 use crate::state::tables::{COMMITMENTS, HISTORY_AFTER};
 use crate::state::{Cut, State};
@@ -54,7 +55,8 @@ impl Chain {
         {
             return None;
         }
-        snapshots::signers(&self.tip_state, &self.header(block)?)
+        let Found(closing) = self.header(block) else { return None };
+        snapshots::signers(&self.tip_state, &closing)
     }
 
     /// Whether a block may yet commit to a snapshot at the sealed `block`, and no sealed one has.
@@ -104,8 +106,8 @@ impl Chain {
     }
 
     fn may_carry(&self, snapshot: &SignedSnapshot, state: &State) -> bool {
-        let closing = self.header(snapshot.commitment.block);
-        closing.is_some_and(|closing| snapshots::is_signed(self.network(), state, &closing, snapshot))
+        let Found(closing) = self.header(snapshot.commitment.block) else { return false };
+        snapshots::is_signed(self.network(), state, &closing, snapshot)
     }
 
     /// The snapshots that sealed blocks commit to, newest first, each with the first block that carries it.

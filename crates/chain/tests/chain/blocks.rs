@@ -1,5 +1,6 @@
 //! What makes a block invalid, and when one is too early.
 
+use chain::testing::Kept;
 use chain::testing::{Network, Setup, account, producer};
 use chain::{Added, Block, BlockError, Body, Hashrate, Header, InvalidBlock, RigId, Ticket};
 use primitives::{BasaltHeight, Height, Millis, Sats, Seq};
@@ -27,7 +28,7 @@ fn an_empty_block_can_be_mined_from_a_header_alone() {
 
     assert!(matches!(offer(&net, &mut chain, &block), Ok(Added::Accepted(_))));
     assert_eq!(offer(&net, &mut chain, &block), Ok(Added::Known));
-    assert_eq!(chain.block_at(Height(1)), Some(block));
+    assert_eq!(chain.block_at(Height(1)).kept(), Some(block));
     assert_eq!(chain.tally()[0].key, producer(3).key());
 }
 

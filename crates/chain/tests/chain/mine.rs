@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use chain::testing::Kept;
 use chain::testing::{BITCOIN_POOLS, Network, Setup, producer};
 use chain::{
     Block, Body, Chain, DAY_SLOTS, Hashrate, Header, Objection, Params, Request, RigId, SELF_VOTE_SECONDS,
@@ -160,7 +161,7 @@ impl Mine {
         self.mine(pools(1.0 - self.share), 0.0, |mine| mine.chain.tip().height == fork.height.plus(blocks));
         let lost = (self.chain.tip_header(), self.chain.deep());
         self.publish(&self.branch(fork, fork.height.plus(blocks + more), ACCOMPLICE, Vec::new()));
-        assert!(!self.chain.on_best_chain(lost.1));
+        assert!(!self.chain.on_best_chain(lost.1).found());
         lost
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use chain::testing::Kept;
 use chain::testing::{Network, Setup, producer};
 use chain::{Block, BlockError, Body, Chain, Hashrate, InvalidBlock, Params, RigId, SignedHeader, Ticket};
 use primitives::{Signature, Slot};
@@ -18,8 +19,8 @@ fn weight_of(chain: &Chain, index: usize) -> u32 {
 fn lose_a_race(net: &Network, chain: &mut Chain) -> Block {
     let fork = chain.tip_header();
     let loser = net.grow(chain, [1]).remove(0);
-    while chain.on_best_chain(loser.id()) || chain.tip_header().slot <= loser.header.slot {
-        let parent = if chain.on_best_chain(loser.id()) { fork } else { chain.tip_header() };
+    while chain.on_best_chain(loser.id()).found() || chain.tip_header().slot <= loser.header.slot {
+        let parent = if chain.on_best_chain(loser.id()).found() { fork } else { chain.tip_header() };
         net.feed(chain, &net.branch(&parent, run(0, 2)));
     }
     loser

@@ -2,6 +2,7 @@
 
 use bitcoin::script::PushBytesBuf;
 use bitcoin::{OutPoint, ScriptBuf};
+use chain::testing::Kept;
 use chain::testing::{Network, Setup, account};
 use chain::{Body, CHAIN_VERSION, Chain, Credit, ForwardMemo, Genesis, InvalidBlock, Payment};
 use primitives::{Epoch, Height, Key, Sats};

@@ -1,5 +1,6 @@
 //! A header repeats the price of the buried baton, and a reorg of that baton splits nobody for good.
 
+use chain::testing::Kept;
 use chain::testing::{FixedPeg, Network};
 use chain::{Added, BlockError, Body, Header, InvalidBlock};
 use primitives::{BasaltHeight, FeeRate, Sats, Seq};
@@ -121,6 +122,6 @@ fn the_fee_of_a_withdrawal_is_earned_only_when_it_is_paid() {
     }
     let fee = chain.withdrawals(Seq::ZERO, 1)[0].fee;
     for paid in 0..=4 {
-        assert_eq!(chain.fees_earned(chain.tip(), Seq(paid)), Some(fee.saturating_mul(paid)));
+        assert_eq!(chain.fees_earned(chain.tip(), Seq(paid)).kept(), Some(fee.saturating_mul(paid)));
     }
 }

@@ -1,6 +1,7 @@
 //! A withdrawal to the vault's own address, which its owner would lose to the reserve.
 
 use bitcoin::ScriptBuf;
+use chain::testing::Kept;
 use chain::testing::{Network, Setup, account, recipient};
 use chain::{Added, Amended, Amendment, Block, CHAIN_VERSION, Chain, Genesis, Request, RequestError, Rules};
 use primitives::{BasaltHeight, Digest, Epoch, Sats};

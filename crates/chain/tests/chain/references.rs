@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use chain::testing::Kept;
 use chain::testing::{Network, account, recipient};
 use chain::{
     Action, Block, Body, Chain, Ending, Header, InvalidBlock, Obstacle, Once, Request, RequestError,

@@ -2,6 +2,7 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::{PubkeyHash, ScriptBuf, ScriptHash, WScriptHash};
+use chain::testing::Kept;
 use chain::testing::{Network, Setup, account, device, producer, recipient};
 use chain::{Account, Action, Chain, InvalidBlock, Request, RequestError, RequestStatus, Submitted};
 use primitives::{Sats, SecretKey, Seq};
@@ -121,7 +122,7 @@ fn the_same_request_twice_is_one_withdrawal_and_two_alike_are_two() {
     assert_eq!(chain.submit(first), Ok(Submitted::Known));
     net.grow(&mut chain, [0]);
 
-    assert_eq!(chain.recorded_at(chain.tip()), Some(Seq(2)));
+    assert_eq!(chain.recorded_at(chain.tip()).kept(), Some(Seq(2)));
 }
 
 #[test]

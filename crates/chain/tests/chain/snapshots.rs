@@ -1,13 +1,15 @@
 //! Which snapshots a block may commit to, and when a producer does.
 
 use bitcoin::hashes::Hash;
+use chain::testing::Kept;
 use chain::testing::{Network, Setup, device, producer};
 use chain::{
-    Annex, BlockError, Body, CHAIN_VERSION, Chain, Genesis, InvalidBlock, Pooled, Rules, SignedSnapshot,
-    SnapshotSignature,
+    Annex, BlockError, Body, CHAIN_VERSION, Chain, Genesis, InvalidBlock, Loader, Pooled, Rules,
+    SignedSnapshot, SnapshotSignature,
 };
 use primitives::{Digest, Height};
 use snapshot::Commitment;
+use store::SharedStore;
 use vault::Seat;
 
 use crate::{offer, run};
@@ -26,6 +28,18 @@ pub(crate) fn commitment(chain: &Chain, height: u64) -> Commitment {
     let header = chain.header_at(Height(height)).unwrap();
     let (basalt_block, root) = (bitcoin::BlockHash::all_zeros(), Digest([1; 32]));
     Commitment { block: header.id(), basalt_height: header.basalt_height, basalt_block, root }
+}
+
+/// A node that has started from the snapshot at the sealed block of `chain`, which must close an election.
+pub(crate) fn joined(net: &Network, chain: &mut Chain, store: SharedStore) -> Chain {
+    let (block, shelf) = (chain.sealed(), store.shelf());
+    let mut writer = snapshot::Writer::new(Some(&*shelf));
+    chain.take_cut().unwrap().write(&mut writer, primitives::Seq::ZERO, block, 0).unwrap();
+    let manifest = writer.finish().unwrap();
+    let commitment = Commitment { root: manifest.root(), ..commitment(chain, block.height.0) };
+    let loader = Loader::begin(&*store, snapshot::Reader::new(&manifest, &*shelf), commitment).unwrap();
+    loader.unwrap().finish(&net.genesis).unwrap();
+    net.open(store)
 }
 
 fn signed(net: &Network, commitment: Commitment, devices: u8, members: &[u8]) -> SignedSnapshot {

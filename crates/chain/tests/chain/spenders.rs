@@ -2,11 +2,11 @@
 
 use chain::testing::{Network, Setup, account, producer, recipient};
 use chain::{
-    Action, CHAIN_VERSION, Chain, DAY_SLOTS, Fits, Genesis, HOUR_SLOTS, Loader, MAX_PENDING_OTHERS,
+    Action, CHAIN_VERSION, Chain, DAY_SLOTS, Fits, Genesis, HOUR_SLOTS, MAX_PENDING_OTHERS,
     MAX_PENDING_PER_ACCOUNT, Obstacle, Once, Params, Reference, Request, RequestError, RequestStatus,
     Submitted,
 };
-use primitives::{Height, Key, Sats, SecretKey, Seq, Slot};
+use primitives::{Height, Key, Sats, SecretKey, Slot};
 use store::{MemoryStore, Store};
 
 use crate::references::{NAMED, assert_invalid, mine, seal_tip, sign, transfer, withdraw};
@@ -478,16 +478,7 @@ fn a_node_that_loads_a_snapshot_knows_each_limit_and_revocation() {
     net.grow(&mut chain, run(0, 19));
     seal_tip(&net, &mut chain);
 
-    let (store, block) = (MemoryStore::shared(), chain.tip());
-    let shelf = store.shelf();
-    let mut writer = snapshot::Writer::new(Some(&*shelf));
-    chain.take_cut().unwrap().write(&mut writer, Seq::ZERO, block, 0).unwrap();
-    let manifest = writer.finish().unwrap();
-    let commitment =
-        snapshot::Commitment { block, root: manifest.root(), ..crate::snapshots::commitment(&chain, 20) };
-    let loader = Loader::begin(&*store, snapshot::Reader::new(&manifest, &*shelf), commitment).unwrap();
-    loader.unwrap().finish(&net.genesis).unwrap();
-    let mut loaded = net.open(store);
+    let mut loaded = crate::snapshots::joined(&net, &mut chain, MemoryStore::shared());
 
     assert_eq!(Vec::from_iter(loaded.spenders(cold())), Vec::from_iter(chain.spenders(cold())));
     assert_eq!(loaded.submit(by(&net, 0, "b", Action::Cancel)), Err(over(&net, FEE, 0, (25, 25))));

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use books::basalt::Estimate;
 use policy::view::chains::View;
 use policy::view::mempool::MempoolView;
-use primitives::{FeeRate, Key, Millis, Seq, Timer};
+use primitives::{BlockId, FeeRate, Key, Millis, Timer};
 
 use super::estimates::Range;
 use crate::protocol::context::Context;
@@ -94,11 +94,14 @@ impl Reports {
         &self,
         cx: &Context,
         view: &View,
-        paid: Option<Seq>,
+        relies_on: BlockId,
         rate: FeeRate,
     ) -> Vec<Key> {
-        let will_do =
-            |it: ReportedPayout| it.height == view.books.height() && Some(it.paid) >= paid && it.rate >= rate;
+        let will_do = |it: ReportedPayout| {
+            it.height == view.books.height()
+                && view.chain.payable_by(relies_on, it.paid) == 0
+                && it.rate >= rate
+        };
         self.believed(cx).filter(|(_, it)| it.payout.is_some_and(will_do)).map(|(from, _)| from).collect()
     }
 

@@ -68,6 +68,6 @@ impl Expectation {
 
 /// Whether a saved withdrawal has no payout, and could have one before the next block.
 pub(super) fn is_expected(view: &View, mempool: &MempoolView) -> bool {
-    view.chain.recorded_at(view.payable()) > Some(mempool.newest_baton.paid)
+    view.chain.payable_by(view.payable(), mempool.newest_baton.paid) > 0
         && mempool.pending.is_none_or(|it| it.own.size + LEAST_ROOM <= view.genesis.params.max_tx_size)
 }

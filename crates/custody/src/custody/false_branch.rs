@@ -7,6 +7,7 @@
 //! read as far. If it did, it takes a new seal. Halted signers neither attest nor vote, so that shows that a quorum of each layer has no
 //! such alarm. Those pay without this node, which therefore lets nothing more be paid by joining them.
 
+use chain::Lookup::Found;
 use chain::{Chain, MAX_CLOCK_SKEW};
 use primitives::{BasaltHeight, Millis, Now};
 
@@ -37,9 +38,9 @@ impl Custody {
         // Funds are lost if an older block counts, since it may have been sealed before the reorg. The tip guards against a slow clock.
         let present = || self.genesis.slot_at(now.wall + MAX_CLOCK_SKEW).max(chain.tip_header().slot);
         let since = *self.branch_doubted_since.get_or_insert_with(present);
-        let sealed = chain.last_seal().and_then(|seal| chain.header(seal.block()));
+        let sealed = chain.last_seal().map(|seal| chain.header(seal.block()));
         // Signers also seal once they have accepted a true loss, but only after a rewind.
         let lacks_rewind = self.recovery().is_some_and(|it| it.awaits == Awaits::Rewind);
-        lacks_rewind && sealed.is_some_and(|it| it.slot > since)
+        lacks_rewind && matches!(sealed, Some(Found(it)) if it.slot > since)
     }
 }

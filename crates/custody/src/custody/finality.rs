@@ -2,6 +2,7 @@
 
 use books::settlement::Settlement;
 use chain::Chain;
+use chain::Lookup::Absent;
 use policy::tx::spend::Spend;
 use primitives::{BlockId, Height, Now};
 use vault::{SpendPath, Tier};
@@ -33,7 +34,13 @@ impl Finality<'_> {
     /// at other nodes. Without seals only a buried payout ends either, and nobody may be able to ask for one.
     pub(super) fn needs_a_settlement(self, chain: &Chain) -> bool {
         self.custody.recovery().is_some_and(|it| it.awaits == Awaits::Seal)
-            || self.custody.signer.signer.pledged(chain).into_iter().any(|block| !chain.on_best_chain(block))
+            || self
+                .custody
+                .signer
+                .signer
+                .pledged(chain)
+                .into_iter()
+                .any(|block| matches!(chain.on_best_chain(block), Absent))
     }
 
     /// The block that the mined baton relies on. No chain without it can be paid any more.

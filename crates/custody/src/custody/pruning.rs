@@ -16,7 +16,7 @@ impl Custody {
     pub fn horizon(&self, chain: &Chain, depth: u32) -> Option<Horizon> {
         let books = self.follower.books()?;
         // A false server could otherwise make any snapshot seem deep.
-        let sealed = chain.header(chain.sealed())?.basalt_height;
+        let sealed = chain.sealed_header().basalt_height;
         let deep = BasaltHeight(books.height().min(sealed.plus(BURIED_DEPTH - 1)).0.checked_sub(depth)?);
         // A set guards its keys for two weeks after it has stopped forwarding, so no reorg within that time brings an older one back.
         let horizon = chain.horizon(deep, || Some(books.canonical_at(sealed)?.oldest_guarded()))?;

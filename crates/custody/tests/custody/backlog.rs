@@ -4,6 +4,7 @@ use attacks::Attack;
 use basalt::{Entry, Rate, filler};
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, ScriptBuf, TxOut, WPubkeyHash};
+use chain::testing::Kept;
 use chain::testing::{device, producer};
 use chain::{BURIED_DEPTH, Params, SAVED_DEPTH};
 use policy::tx::payout::PayoutTerms;

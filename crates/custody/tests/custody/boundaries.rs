@@ -3,6 +3,7 @@
 use bitcoin::{Transaction, TxOut};
 use books::coins::CONNECTOR;
 use books::commitment::Prices;
+use chain::testing::Kept;
 use chain::testing::{Network, Setup, device, federation};
 use chain::{Chain, Params, SAVED_DEPTH};
 use custody::Custody;

@@ -4,6 +4,7 @@ use bitcoin::script::PushBytesBuf;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
 use books::alarm::Alarm;
 use chain::Peg;
+use chain::testing::Kept;
 use chain::testing::{account, device, producer};
 use custody::Awaits;
 use primitives::{BasaltHeight, Millis, Sats};
@@ -366,7 +367,7 @@ fn nothing_is_signed_on_a_sealed_chain_with_a_credit_that_basalt_does_not_show()
 
     bench.run(Millis(5_000));
 
-    assert_eq!(bench.chain.recorded_at(bench.chain.sealed()), Some(primitives::Seq(1)));
+    assert_eq!(bench.chain.recorded_at(bench.chain.sealed()).kept(), Some(primitives::Seq(1)));
     assert_eq!(bench.ledger.mempool().entries().len(), 0);
 }
 

@@ -6,6 +6,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{TapSighashType, Transaction, Witness};
 use books::settlement::Settlement;
+use chain::testing::Kept;
 use chain::testing::{account, device, producer, recipient};
 use chain::{BURIED_DEPTH, Body, Params, Request};
 use primitives::{BlockId, Digest, Epoch, Millis, Sats, Sender};
@@ -106,7 +107,7 @@ fn payouts_go_on_after_a_miner_forks_below_a_pending_payout_and_floods_the_tree(
     assert_eq!(bench.witness().finality().preferred(), Some(relied_on));
 
     bench.chain.prefer(Some(relied_on));
-    assert!(bench.chain.on_best_chain(relied_on), "no payout can follow on any other chain");
+    assert!(bench.chain.on_best_chain(relied_on).found(), "no payout can follow on any other chain");
     bench.record(&[60_000]);
     bench.mine_slowly(1);
     assert_eq!(bench.paid(), bench.requested);

@@ -2,6 +2,7 @@
 
 use books::alarm::Alarm;
 use books::coins::{CONNECTOR, FORWARDING_SETS};
+use chain::testing::Kept;
 use chain::{BURIED_DEPTH, Params, SAVED_DEPTH};
 use custody::SafeToForget;
 use deposits::status::deposits::DepositState;

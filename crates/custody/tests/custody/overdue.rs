@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use chain::testing::Kept;
 use chain::testing::device;
 use chain::{BURIED_DEPTH, Body, Header, Params, SAVED_DEPTH};
 use policy::tx::payout::PayoutTerms;

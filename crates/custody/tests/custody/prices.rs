@@ -1,5 +1,6 @@
 //! Payouts post the price, and users' fees keep the reserve whole.
 
+use chain::testing::Kept;
 use chain::testing::account;
 use chain::{Params, Peg, Request};
 use policy::tx::payout::PayoutTerms;

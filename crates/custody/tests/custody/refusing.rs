@@ -2,6 +2,7 @@
 
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
+use chain::testing::Kept;
 use chain::testing::{device, producer};
 use chain::{BURIED_DEPTH, Params, SAVED_DEPTH};
 use cosign::protocol::context::Action;

@@ -1,6 +1,7 @@
 //! For how long a sighting can still name a released credit's customer.
 
 use chain::Chain;
+use chain::Lookup::Found;
 use primitives::Height;
 use vault::RECLAIM_AFTER_BLOCKS;
 
@@ -10,9 +11,9 @@ const ATTRIBUTED_WITHIN_BLOCKS: u32 = 2 * RECLAIM_AFTER_BLOCKS as u32;
 
 /// Whether a sighting in the block `sighted_in` is in time for a credit in the block `credited_in`. A node that lacks one assumes so.
 pub(crate) fn may_attribute(chain: &Chain, credited_in: Height, sighted_in: Height) -> bool {
-    let [credited, sighted] = [credited_in, sighted_in].map(|it| Some(chain.header_at(it)?.basalt_height));
+    let [Found(credited), Found(sighted)] = [credited_in, sighted_in].map(|it| chain.header_at(it)) else {
+        return true;
+    };
     !chain.rules_at(sighted_in).names_payments()
-        || credited
-            .zip(sighted)
-            .is_none_or(|(credited, sighted)| sighted <= credited.plus(ATTRIBUTED_WITHIN_BLOCKS))
+        || sighted.basalt_height <= credited.basalt_height.plus(ATTRIBUTED_WITHIN_BLOCKS)
 }

@@ -8,6 +8,7 @@ use std::cell::LazyCell;
 
 use bitcoin::OutPoint;
 use chain::Credit;
+use chain::Lookup::Found;
 use primitives::{Height, Key};
 
 use super::answers::Attribution;
@@ -39,7 +40,8 @@ impl Reader<'_> {
                 Kind::Sighting => vec![row.output],
             };
             let credit = LazyCell::new(|| {
-                self.chain.block_at(row.height)?.body.credits.into_iter().nth(row.record as usize)
+                let Found(block) = self.chain.block_at(row.height) else { return None };
+                block.body.credits.into_iter().nth(row.record as usize)
             });
             for (share, deposit) in (0..).zip(deposits).filter(|&(share, _)| place(share) >= from) {
                 if items.len() >= limit || reads >= MOST_READS {

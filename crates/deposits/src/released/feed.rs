@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Lookup::Found;
 use chain::{Body, Chain, Credit, Sighted};
 use primitives::{Height, Key, codec};
 use store::{SharedStore, Store, Table};
@@ -83,7 +84,8 @@ impl Feed {
             )
         });
         for height in (self.read.next().0..=credits.last().0).take(BLOCKS_AT_ONCE).map(Height) {
-            let Some(block) = chain.block_at(height).filter(|it| it.body.credits.iter().all(is_known)) else {
+            let Found(block) = chain.block_at(height).filter(|it| it.body.credits.iter().all(is_known))
+            else {
                 break;
             };
             read += self.add_block(height, &block.body, records, || *has_rewound, |it| unknown.contains(&it));

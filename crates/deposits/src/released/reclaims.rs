@@ -3,6 +3,7 @@
 use books::ledger::Books;
 use books::stored::deposit_rules_at;
 use chain::Chain;
+use chain::Lookup::Found;
 use primitives::{BasaltHeight, Height, Sats};
 use store::Store;
 use vault::RECLAIM_AFTER_BLOCKS;
@@ -23,7 +24,7 @@ pub(crate) fn ends_sightings(chain: &Chain, block: Height, height: BasaltHeight)
 }
 
 pub(crate) fn has_buried(chain: &Chain, block: Height, height: BasaltHeight) -> bool {
-    chain.header_at(block).is_some_and(|it| it.basalt_height >= height)
+    matches!(chain.header_at(block), Found(it) if it.basalt_height >= height)
 }
 
 impl Spenders {

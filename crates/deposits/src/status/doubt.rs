@@ -78,16 +78,12 @@ impl Reader<'_> {
     pub fn check_transaction(&self, txid: Txid, deposits: &[DepositStatus]) -> Result<(), Doubt> {
         if let Some(unread) = self.log.credits.unread(self.chain) {
             // No block credits a payment that was mined above its own Basalt height.
-            let buried = self
-                .chain
-                .header_at(unread)
-                .or_else(|| self.chain.header_at(unread.next()))
-                .map(|it| it.basalt_height);
+            let buried = self.chain.basalt_height_by(unread);
             let records = &self.tracker.records;
             let direct = records.arrivals_of(txid).filter(|it| it.deposit == it.output).map(|it| it.mined);
             let mined = records.payments_of(txid).map(|it| it.mined).chain(direct).map(|it| it.height).min();
             let unconfirmed = deposits.iter().find(|it| it.is_unconfirmed()).map(|it| it.changed_at);
-            if mined.or(unconfirmed).zip(buried).is_none_or(|(mined, buried)| mined <= buried) {
+            if mined.or(unconfirmed).is_none_or(|mined| mined <= buried) {
                 return Err(self.lack_of(unread));
             }
         }

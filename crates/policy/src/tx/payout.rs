@@ -14,6 +14,7 @@ use books::coins::CONNECTOR;
 use books::commitment::{Commitment, Handover, Skipped};
 use books::limit::Limit;
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Lookup::Found;
 use chain::{Params, Rules, Withdrawal};
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Sats, Seq, VBytes};
 use vault::{SignerSet, SpendPath, Vault};
@@ -125,7 +126,9 @@ impl<'a> Payout<'a> {
         require(does_something || settles, delay.map_or(Refusal::NothingNew, Refusal::Delayed))?;
 
         let paid = baton.paid.plus(draft.payments as u64);
-        let fees = view.chain.fees_earned(terms.relies_on, paid).ok_or(Refusal::NotSealed)?;
+        let Found(fees) = view.chain.fees_earned(terms.relies_on, paid) else {
+            return Err(Refusal::NotSealed);
+        };
         let mut outputs = vec![Commitment { paid, fees, ..commitment }.output()];
         outputs.extend(queue.iter().take(draft.payments).map(payment));
         outputs.extend(fee_outputs.iter().map(Planned::output).chain(builder.connectors.clone()));

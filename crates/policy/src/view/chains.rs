@@ -7,6 +7,7 @@ use books::commitment::Skipped;
 use books::ledger::Books;
 use books::limit::Limit;
 use books::records::Balance;
+use chain::Lookup::Found;
 use chain::{BURIED_DEPTH, Chain, Genesis, Params};
 use primitives::{BlockId, Epoch, Key, Sats};
 use vault::{SignerSet, Tier, Vault};
@@ -123,7 +124,7 @@ impl<'a> View<'a> {
         let payable = self.payable();
         let next = chain.withdrawals(baton.paid, 1).pop().filter(|it| it.height <= payable.height);
         let Some(next) = next else { return false };
-        let Some(header) = chain.header_at(next.height) else { return false };
+        let Found(header) = chain.header_at(next.height) else { return false };
         let recorded = header.basalt_height;
         let is_old = now >= recorded.plus(wait);
         let is_stuck = is_old && !chain.is_paid_at_full_speed(baton.paid, now);

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use chain::Lookup::Found;
 use chain::{Block, BlockError, SAVED_DEPTH, Ticket};
 use primitives::{BlockId, Now, Slot};
 
@@ -125,8 +126,8 @@ impl BlockRelay {
         }
         let verdict = validate(cx, route.peer(), block, now)?;
         let is_first = verdict == Verdict::Accept && !self.relayed_with(block).contains(&block.id());
-        if is_first && let Some(sealed) = cx.chain.header(cx.chain.sealed()) {
-            self.record(block.header.ticket(), block.id(), sealed.slot);
+        if is_first {
+            self.record(block.header.ticket(), block.id(), cx.chain.sealed_header().slot);
         }
         Ok((verdict, is_first))
     }
@@ -142,7 +143,9 @@ impl BlockRelay {
 
 /// Reads a block on a peer's account. A short message can name a long block, so the peer pays for its bytes.
 fn load(cx: &mut Context, peer: PeerId, id: BlockId, now: Now) -> Option<Block> {
-    cx.chain.block(id).inspect(|block| cx.peers.charge(peer, 1 + encoded_len(block) / BYTES_PER_UNIT, now))
+    let Found(block) = cx.chain.block(id) else { return None };
+    cx.peers.charge(peer, 1 + encoded_len(&block) / BYTES_PER_UNIT, now);
+    Some(block)
 }
 
 /// The peers that get each block directly, but for the one that it came `from`.

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use books::settlement::Settlement;
+use chain::Lookup::Absent;
 use chain::Relation;
 use primitives::{BlockId, Millis, Now, Sender};
 use seal::PreferredPolka;
@@ -85,7 +86,7 @@ impl SettlementRelay {
             cx.custody.await_settlement_at(block.height);
         }
         let is_better = Some(block) > self.block() && cx.may_follow(polka, block);
-        if cx.chain.is_parked(block) || (is_better && !cx.chain.on_best_chain(block)) {
+        if cx.chain.is_parked(block) || (is_better && matches!(cx.chain.on_best_chain(block), Absent)) {
             cx.endorse(block, now);
             if is_better {
                 self.received = Some(settlement);
@@ -97,7 +98,7 @@ impl SettlementRelay {
 /// Sends `settlement` to each peer whose status names no descendant of its block as `reached`.
 fn show(cx: &mut Context, settlement: Option<Arc<Settlement>>, reached: fn(Status) -> BlockId) {
     let Some((block, settlement)) = settlement.and_then(|it| Some((it.block()?, it))) else { return };
-    let lacks_it = |status| cx.chain.ancestor(reached(status), block.height) != Some(block);
+    let lacks_it = |status| matches!(cx.chain.descends(reached(status), block), Absent);
     let lacking = cx.peers.ids_where(|_, peer| peer.status.is_some_and(lacks_it));
     cx.outbox.send(lacking, &Direct::Settlement(settlement));
 }

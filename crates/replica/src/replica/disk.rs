@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
+use chain::Lookup::Found;
 use chain::{Chain, SAVED_DEPTH};
 use primitives::{BlockId, Height};
 use seal::Voter;
@@ -32,7 +33,7 @@ impl Synced {
 
     fn covers(&self, chain: &Chain, block: BlockId) -> bool {
         let tip = *self.tip.lock().unwrap_or_else(PoisonError::into_inner);
-        tip.is_some_and(|tip| chain.ancestor(tip, block.height) == Some(block))
+        tip.is_some_and(|tip| matches!(chain.descends(tip, block), Found(())))
     }
 }
 

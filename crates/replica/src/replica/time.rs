@@ -17,7 +17,7 @@ impl Replica {
     pub(super) fn advance_clock(&mut self, now: Now) {
         let Context { chain, custody, genesis, .. } = &mut self.cx;
         // No signer's clock has vouched for the time of genesis, which may be yet to come.
-        let sealed = chain.header(chain.sealed()).filter(|it| it.height.0 > 0);
+        let sealed = Some(chain.sealed_header()).filter(|it| it.height.0 > 0);
         let sealed = sealed.map_or(Millis::ZERO, |it| genesis.start_of(it.slot));
         self.clock.advance(now, sealed, genesis.start_of(chain.tip_header().slot));
         if let Some(buried) = custody.peg().buried() {

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use books::baton::Baton;
+use chain::Lookup::Found;
 use chain::Relation;
 use primitives::{BlockId, Height, Millis, Now, SealNumber};
 use signer::{Act, Newest, Unaccounted, Wait};
@@ -111,7 +112,7 @@ impl Order {
         let Context { chain, keys, .. } = cx;
         let is_vouched = || {
             let (named, vouched) = (self.newest.block(chain), keys.signer.vouched_block());
-            named.zip(vouched).is_some_and(|(named, it)| chain.ancestor(it, named.height) == Some(named))
+            named.zip(vouched).is_some_and(|(named, it)| matches!(chain.descends(it, named), Found(())))
         };
         !self.is_forced && !self.is_without_members && chain.sealed().height > Height::ZERO && !is_vouched()
     }
@@ -278,7 +279,7 @@ fn unsealed_payout(cx: &Context, floor: BlockId) -> Option<Contradiction> {
     let Context { chain, custody, keys, .. } = cx;
     let is_covered = |baton: &Baton| {
         let block = baton.relies_on;
-        let is_below = |kept| chain.ancestor(kept, block.height) == Some(block);
+        let is_below = |kept| matches!(chain.descends(kept, block), Found(()));
         block.height <= chain.sealed().height
             || (baton.by_emergency && !cx.lacks(block))
             || keys.signer.locked_blocks(chain).into_iter().chain([floor]).any(is_below)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use chain::Lookup::Found;
 use chain::{SAVED_DEPTH, Watch};
 use primitives::{BlockId, Digest, Height, Key, Millis, Now, Sats};
 use signer::{Objection, Question, Vouch};
@@ -102,7 +103,7 @@ impl Vouching {
         let mut records = cx.chain.address_records(before.height.minus(SAVED_DEPTH));
         if was_offered
             && let Some(found) = records.find(|it| it.watches.iter().any(|it| it.account == watch.account))
-            && let Some(block) = cx.chain.id_at(found.height)
+            && let Found(block) = cx.chain.id_at(found.height)
         {
             cx.keys.signer.note_young_block(block);
             self.offered = None;

@@ -1,5 +1,6 @@
 //! Answering a peer that is catching up. That peer validates all that it is sent, so a node serves it in any sync state.
 
+use chain::Lookup::{Absent, Found};
 use chain::{Block, Chain};
 use primitives::{BlockId, Now};
 
@@ -18,10 +19,11 @@ pub(crate) fn serve(cx: &mut Context, to: PeerId, request: &GetBlocks, now: Now)
 }
 
 fn batch(chain: &Chain, request: &GetBlocks) -> Batch {
-    let branch = request.toward.filter(|&block| chain.knows(block) && !chain.on_best_chain(block));
+    let branch =
+        request.toward.filter(|&block| chain.knows(block) && matches!(chain.on_best_chain(block), Absent));
     let top = branch.unwrap_or(chain.tip());
     let shared =
-        request.locator.iter().copied().filter(|&block| chain.ancestor(top, block.height) == Some(block));
+        request.locator.iter().copied().filter(|&block| matches!(chain.descends(top, block), Found(())));
     let Some(shared) = shared.max() else {
         return Batch { echo: request.timestamp, blocks: Vec::new(), seals: Vec::new() };
     };
@@ -40,16 +42,19 @@ fn blocks_after(chain: &Chain, shared: BlockId, top: BlockId) -> Vec<Block> {
     // An old build may be unable to decode a block of new rules. It must get the ones before, which tell it to upgrade.
     let new_rules = chain.amendments().filter(|it| it.amendment.rules().is_some());
     let last_of_old_rules = new_rules.filter_map(|it| it.in_force_at).filter(|&it| it > shared.height);
-    let end = chain.ancestor(top, last_of_old_rules.fold(most, Ord::min));
-    let lineage = std::iter::successors(end, |&block| chain.header(block).map(|header| header.parent_id()));
-    let ids: Vec<BlockId> = lineage.take_while(|block| block.height > shared.height).collect();
+    let (mut next, mut ids) = (chain.ancestor(top, last_of_old_rules.fold(most, Ord::min)), Vec::new());
+    while let Found(id) = next.filter(|it| it.height > shared.height) {
+        ids.push(id);
+        next = chain.header(id).map(|header| header.parent_id());
+    }
     let mut bytes = 0;
     let has_room = |block: &Block| {
         let before = bytes;
         bytes += encoded_len(block);
         before < BATCH_BYTES
     };
-    ids.into_iter().rev().map_while(|id| chain.block(id)).take_while(has_room).collect()
+    let read = |id| if let Found(block) = chain.block(id) { Some(block) } else { None };
+    ids.into_iter().rev().map_while(read).take_while(has_room).collect()
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! Which of the devices' words count in a [roll call](super::roll_call), and how many it takes.
 
+use chain::Lookup::Found;
 use primitives::{BasaltHeight, BlockId, Epoch, Height};
 use signer::{Assurance, Word};
 
@@ -69,7 +70,9 @@ impl Outset {
             Locks::Sealed if has_open_seating(cx, word) => Some(word.height) <= self.settled,
             _ if word.height <= cx.chain.sealed().height => true,
             Locks::Sealed => false,
-            Locks::OnBestChain => cx.chain.on_best_chain(BlockId { height: word.height, hash: word.block }),
+            Locks::OnBestChain => {
+                matches!(cx.chain.on_best_chain(BlockId { height: word.height, hash: word.block }), Found(()))
+            }
         };
         words.iter().filter(move |word| self.is_level(cx, word) && has_reached_lock(word))
     }

@@ -1,5 +1,6 @@
 //! When and what a member attests.
 
+use chain::Lookup::Found;
 use chain::{Attestation, Chain};
 use primitives::{BlockId, Height, Millis, Now};
 use signer::Signer;
@@ -42,8 +43,12 @@ impl Attester {
         self.last = Some((deep, now.steady));
         let from = from.max(deep.height.minus(MAX_BLOCKS_AT_ONCE - 1));
         // Newest first, so that a leader does not start on a block that is already overtaken.
-        let blocks = (from.0..=deep.height.0).rev().filter_map(|height| chain.id_at(Height(height)));
-        let attestations = Vec::from_iter(blocks.flat_map(|block| self.attest_block(chain, block)));
+        let mut attestations = Vec::new();
+        for height in (from.0..=deep.height.0).rev() {
+            if let Found(block) = chain.id_at(Height(height)) {
+                attestations.extend(self.attest_block(chain, block));
+            }
+        }
         self.is_repeating = !attestations.is_empty();
         attestations
     }

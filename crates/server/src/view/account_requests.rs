@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use api::{AccountRequest, Page, PageQuery, WaitingCause};
 use chain::{Action, Block, Reference, Request};
-use primitives::{Bech32Key, Height, Key};
+use primitives::{Bech32Key, Key};
 
 use super::queue::Queue;
 use super::requests_cursor::{self, WAITING, waiting_position};
@@ -71,7 +71,7 @@ impl View<'_> {
 
         let top = index::height_of(from).min(self.chain.tip().height);
         let below = top.minus(BLOCKS_PER_PAGE).max(self.chain.sealed().height);
-        let blocks = (below.next().0..=top.0).rev().filter_map(|height| self.chain.block_at(Height(height)));
+        let blocks = self.chain.blocks_down_from(top).take(top.since(below) as usize);
         let recorded = blocks.flat_map(|Block { header, body, .. }| {
             let first = index::first_position(header.height) + body.credits.len() as u64;
             body.requests.into_iter().enumerate().rev().map(move |(place, it)| (first + place as u64, it))

@@ -2,6 +2,7 @@
 
 use api::{Counts, Delay, DelayCause};
 use books::coins::Address;
+use chain::Lookup::Found;
 use chain::SAVED_DEPTH;
 use cosign::coordinator::answers::{Duty, LastAnswer, Response};
 use policy::tx::refusal::Refusal;
@@ -38,8 +39,8 @@ impl View<'_> {
 
     /// In an emergency without seals, a transfer is saved only by the payout of a withdrawal that comes after it.
     pub(super) fn unsaved_transfers(&self, counts: Counts) -> Option<Delay> {
-        let fees_up_to = |block| self.chain.header(block).map(|it| it.fees);
-        let has_requests = fees_up_to(self.chain.deep()) > fees_up_to(self.chain.sealed());
+        let sealed = self.chain.sealed_header().fees;
+        let has_requests = matches!(self.chain.header(self.chain.deep()), Found(deep) if deep.fees > sealed);
         self.emergency_without_seals().filter(|_| has_requests && counts.recorded == counts.saved)
     }
 
@@ -56,7 +57,10 @@ impl View<'_> {
     }
 
     pub(super) fn late_seal(&self) -> Option<Delay> {
-        let header_at_saved_depth = self.chain.header_at(self.chain.sealed().height.plus(SAVED_DEPTH))?;
+        let Found(header_at_saved_depth) = self.chain.header_at(self.chain.sealed().height.plus(SAVED_DEPTH))
+        else {
+            return None;
+        };
         (self.wait_since(&header_at_saved_depth) > timeouts::DELAY_GRACE).then(|| Delay {
             cause: DelayCause::AwaitingSeal,
             message: format!(

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use chain::Lookup::Found;
 use chain::{Chain, DAY_SLOTS};
 use primitives::{BlockId, Millis, Sats, Slot};
 
@@ -23,12 +24,12 @@ impl Outflow {
         // `now` goes back when the node learns that the chain's time lags, so the tip decides what is kept.
         let (now, tip) = (chain.genesis().slot_at(now), chain.tip_header().slot);
         let is_recent = |slot: Slot| tip.since(slot) < DAY_SLOTS;
-        while self.0.pop_back_if(|(block, ..)| !chain.on_best_chain(*block)).is_some() {}
+        while self.0.pop_back_if(|(block, ..)| !matches!(chain.on_best_chain(*block), Found(()))).is_some() {}
         let known = self.0.back().map(|(block, ..)| block.height).unwrap_or_default();
         let (mut header, mut new) = (chain.tip_header(), Vec::new());
         while header.height > known
             && is_recent(header.slot)
-            && let Some(parent) = chain.header_at(header.height.minus(1))
+            && let Found(parent) = chain.header_at(header.height.minus(1))
         {
             let count = header.withdrawals.since(parent.withdrawals) as usize;
             let withdrawn = chain.withdrawals(parent.withdrawals, count).iter().map(|it| it.amount).sum();

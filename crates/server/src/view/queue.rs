@@ -9,6 +9,7 @@ use api::{
 };
 use books::baton::Baton;
 use books::records::PayoutRecord;
+use chain::Lookup::Found;
 use chain::{Chain, Genesis, Obstacle, RequestError, SAVED_DEPTH, Withdrawal};
 use primitives::{BasaltHeight, Bech32Key, Key, RequestId, Seq};
 
@@ -48,9 +49,9 @@ impl View<'_> {
     /// `recorded` once that payout was replaced or lost.
     pub(crate) fn counts(&self) -> Counts {
         let recorded = self.chain.tip_header().withdrawals.0;
-        let saved = self.chain.recorded_at(self.chain.sealed()).unwrap_or_default().0;
+        let saved = self.chain.sealed_header().withdrawals.0;
         let agreed = |baton: Baton| {
-            if self.is_emergency() && self.chain.on_best_chain(baton.relies_on) {
+            if self.is_emergency() && matches!(self.chain.on_best_chain(baton.relies_on), Found(())) {
                 baton.paid.0
             } else {
                 baton.paid.0.min(saved)

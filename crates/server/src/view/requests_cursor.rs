@@ -10,6 +10,7 @@
 //! | 34 | the last 18 bits of its height, and a place in it | the last 8 bits of its height, and part of an id |
 
 use chain::Chain;
+use chain::Lookup::Found;
 use primitives::{Digest, Height, RequestId};
 
 use crate::index;
@@ -61,7 +62,9 @@ pub(super) fn decode(chain: &Chain, cursor: u64) -> u64 {
 }
 
 fn hash_at(chain: &Chain, height: Height) -> u64 {
-    let Digest([a, b, c, d, ..]) = Digest::of("requests-cursor", &chain.id_at(height));
+    // A cursor whose block is not found starts the list over, which misses nothing.
+    let block = if let Found(it) = chain.id_at(height) { Some(it) } else { None };
+    let Digest([a, b, c, d, ..]) = Digest::of("requests-cursor", &block);
     low(u32::from_be_bytes([a, b, c, d]).into(), HASH_BITS)
 }
 

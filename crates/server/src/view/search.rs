@@ -2,6 +2,7 @@
 
 use api::{Entry, EntryKind, ErrorCode, Page, PageQuery, RequestQuery, RequestStatus};
 use bitcoin::Txid;
+use chain::Lookup::Found;
 use chain::{Action, ReferenceUse, Request};
 use primitives::{Bech32Key, Height, Key, Millis, Sats, Seq};
 
@@ -88,9 +89,11 @@ impl Queue<'_> {
 
     fn with_times(&self, mut entries: Vec<Entry>) -> Vec<Entry> {
         for of_one_block in entries.chunk_by_mut(|a, b| a.height == b.height) {
-            let header = of_one_block.first().and_then(|it| self.chain.header_at(it.height));
-            let time_ms = self.chain.genesis().start_of(header.map(|it| it.slot).unwrap_or_default());
-            of_one_block.iter_mut().for_each(|it| it.time_ms = time_ms);
+            // A node with the index keeps every block.
+            if let Some(Found(header)) = of_one_block.first().map(|it| self.chain.header_at(it.height)) {
+                let time_ms = self.chain.genesis().start_of(header.slot);
+                of_one_block.iter_mut().for_each(|it| it.time_ms = time_ms);
+            }
         }
         entries
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use api::{Alarm, Candidate, Committee, Election, Layer, Page, PageQuery, Signer, Signers, Status};
+use chain::Lookup::Found;
 use chain::SAVED_DEPTH;
 use cosign::coordinator::answers::{Duty, LastAnswer, Response};
 use policy::tx::refusal::Refusal;
@@ -30,9 +31,11 @@ impl View<'_> {
     /// Seals go on, but seat nobody. The vault then stays at its address, whose deadline draws near.
     pub(super) fn alarm_about_unseated_winners(&self) -> Option<Alarm> {
         let (first, elected) = (self.chain.long_unseated()?, self.elected()?);
-        let closed = self.chain.header_at(self.genesis.params.closing_height(first))?;
+        let closed = self.chain.header_at(self.genesis.params.closing_height(first));
         // A node that is catching up passes elections that were dealt with long ago.
-        if !self.is_ready_on_larkspur() || self.age(&closed) < timeouts::SEATING_GRACE {
+        if !self.is_ready_on_larkspur()
+            || matches!(closed, Found(it) if self.age(&it) < timeouts::SEATING_GRACE)
+        {
             return None;
         }
         let (office, last) = (&self.chain.office().signers, elected.epoch());

@@ -1,6 +1,7 @@
 //! The node's sync state, the reason why payments are late, and the alarms.
 
 use api::{Alarm, Bump, BumpCause, Delay, DelayCause, ErrorCode, JoinStage, Sample, Status, SyncState};
+use chain::Lookup::Found;
 use chain::{BURIED_DEPTH, Header, MAX_CLOCK_SKEW, SAVED_DEPTH};
 use p2p::Identity;
 use p2p::Traffic;
@@ -244,7 +245,7 @@ alarm("key_in_use_elsewhere", message, false)
     }
 
     fn seal_from_the_future(&self) -> Option<String> {
-        let wait = self.genesis.start_of(self.chain.header(self.chain.sealed())?.slot).since(self.now.wall);
+        let wait = self.genesis.start_of(self.chain.sealed_header().slot).since(self.now.wall);
         (wait > MAX_CLOCK_SKEW).then(|| {
             let seconds = wait.0 / 1000;
             match self.chain.sealed().height.0 {
@@ -259,7 +260,10 @@ alarm("key_in_use_elsewhere", message, false)
     /// The header that put withdrawal `seq` at depth 12. A wait is counted from it, so no restart resets one.
     pub(super) fn header_at_saved_depth(&self, seq: u64) -> Option<Header> {
         let withdrawal = self.chain.withdrawals(Seq(seq), 1).pop()?;
-        self.chain.header_at(withdrawal.height.plus(SAVED_DEPTH - 1))
+        let Found(header) = self.chain.header_at(withdrawal.height.plus(SAVED_DEPTH - 1)) else {
+            return None;
+        };
+        Some(header)
     }
 
     /// How long withdrawal `seq` has been due. A reorg above its seal does not shorten that.

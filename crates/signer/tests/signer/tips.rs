@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use chain::testing::Kept;
 use chain::testing::{Network, Setup, producer};
 use chain::{Block, Chain, Params};
 use primitives::{BlockId, Epoch, Millis};

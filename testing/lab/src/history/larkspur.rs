@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Context;
+use chain::testing::Kept;
 use chain::testing::Network;
 use chain::{
     Attestation, Chain, Genesis, Peg, RigId, SAVED_DEPTH, Seal, SnapshotSignature, Statement,
@@ -75,7 +76,7 @@ impl Signers {
         let (mut number, mut sitting) = (chain.last_seal_number(), &chain.office().signers);
         let heights = chain.sealed().height.next().0..=chain.tip().height.minus(SAVED_DEPTH - 1).0;
         let mut drafts = Vec::new();
-        for block in heights.filter_map(|height| chain.id_at(Height(height))) {
+        for block in heights.filter_map(|height| chain.id_at(Height(height)).kept()) {
             let elected = chain.newest_election(block).unwrap_or(sitting);
             number = number.next();
             let statement = Statement {

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use chain::testing::Kept;
 use chain::{Chain, PRUNE_DEPTH};
 use custody::Custody;
 use serde::Serialize;
@@ -34,7 +35,7 @@ pub(super) fn prune(
     let Some(horizon) = custody.horizon(chain, PRUNE_DEPTH) else { return Ok(None) };
     chain.store().prune(custody.give_up(chain, horizon));
     let (delay, mut peak_bytes) = (began.elapsed(), 0);
-    while chain.block(horizon.header.id()).is_some() {
+    while chain.block(horizon.header.id()).kept().is_some() {
         anyhow::ensure!(began.elapsed() < Duration::from_secs(3_600), "the store has given up pruning");
         // A file can go between the listing and its measure.
         peak_bytes = bytes_in(data_dir).unwrap_or(0).max(peak_bytes);

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use api::{BlockSummary, RequestKind};
 use bitcoin::{OutPoint, Script, Txid};
 use chain::Chain;
+use chain::testing::Kept;
 use oracle::promises;
 use primitives::{BlockId, Epoch, Height, Key, RequestId, Weight};
 use replica::SyncState;
@@ -184,11 +185,13 @@ impl Checker {
         let shared = chain.sealed().height.min(self.final_height());
         let told = (shared.0 as usize).checked_sub(1).map(|index| &self.blocks[index]);
         let told = told.map(|block| BlockId { height: block.height, hash: block.hash });
-        if let Some((theirs, told)) = chain.id_at(shared).zip(told).filter(|(theirs, told)| theirs != told) {
+        if let Some((theirs, told)) =
+            chain.id_at(shared).at_hand().zip(told).filter(|(theirs, told)| theirs != told)
+        {
             return Err(Violation::SavedTakenBack { host, theirs, told });
         }
-        for block in
-            (shared.0 + 1..=chain.sealed().height.0).map_while(|height| chain.block_at(Height(height)))
+        for block in (shared.0 + 1..=chain.sealed().height.0)
+            .map_while(|height| chain.block_at(Height(height)).at_hand())
         {
             let block = BlockSummary::of(&block, chain.genesis(), chain.sealed().height);
             for id in block.requests.iter().filter(|it| it.kind == RequestKind::Withdraw).map(|it| it.id) {

@@ -1,5 +1,6 @@
 //! A full block crosses the network as tags.
 
+use chain::testing::Kept;
 use chain::testing::{account, recipient};
 use chain::{Hashrate, Request};
 use primitives::{Millis, Sats};

@@ -1,5 +1,6 @@
 //! Roll calls in an emergency, where they meet the devices' locks and Basalt's reorgs.
 
+use chain::testing::Kept;
 use chain::testing::{device, producer};
 use primitives::{BlockId, Height, Millis};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
@@ -253,7 +254,7 @@ fn show_the_wiped_one_only_a_chain_without_that_block(loss: Loss) -> (Trial, Blo
 
     let denies = (0..90).any(|_| {
         cluster.run_for(seconds(1));
-        answers(cluster, SHARED) && !chain(cluster, SHARED).on_best_chain(saved)
+        answers(cluster, SHARED) && !chain(cluster, SHARED).on_best_chain(saved).found()
     });
     (trial, saved, denies)
 }
@@ -273,7 +274,8 @@ fn survivors_deny_an_undone_settlement_that_none_in_reach_has_kept_but_pay_nothi
     let cluster = &mut trial.cluster;
     cluster.heal();
     cluster.run_for(seconds(30));
-    let holders = Vec::from_iter(cluster.hosts().filter(|&host| chain(cluster, host).on_best_chain(saved)));
+    let holders =
+        Vec::from_iter(cluster.hosts().filter(|&host| chain(cluster, host).on_best_chain(saved).found()));
     assert_eq!(holders.len(), SURVIVORS - 1);
     assert!(holders.into_iter().all(|host| cluster.replica(host).unwrap().halt_reason().is_some()));
     expect_no_double_payment(&trial);

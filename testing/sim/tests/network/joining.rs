@@ -2,6 +2,7 @@
 
 use adversary::Lie;
 use chain::Chain;
+use chain::testing::Kept;
 use deposits::status::deposits::DepositState;
 use join::Progress;
 use primitives::{BasaltHeight, Height, Millis, Sats, Seq};

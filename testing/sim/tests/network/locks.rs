@@ -1,5 +1,6 @@
 //! A fork does not freeze the funds, even if it orphans a block that devices have voted for or paid from.
 
+use chain::testing::Kept;
 use chain::testing::{device, producer};
 use chain::{Block, Body, Hashrate, Header, Request, RequestStatus};
 use primitives::{BlockId, Height, Millis, Sats, SecretKey, Slot};
@@ -103,7 +104,10 @@ fn assert_that_payments_go_on_from(block: BlockId, mut trial: Trial) {
 
     assert!(paid(&trial) > halfway, "payments have stopped");
     let chain = chain(&trial.cluster, PRODUCER);
-    assert!(chain.on_best_chain(block) && chain.sealed().height > block.height, "its fork is not final");
+    assert!(
+        chain.on_best_chain(block).found() && chain.sealed().height > block.height,
+        "its fork is not final"
+    );
 }
 
 #[test]
@@ -131,7 +135,7 @@ fn producers_return_to_the_block_that_a_surviving_device_is_locked_on() {
     let ours = chain(&trial.cluster, PRODUCER);
     let fork = heavier_branch(&trial.cluster, PRODUCER, ours.header(ours.sealed()).unwrap(), 5);
     show(&mut trial.cluster, PRODUCER, &fork);
-    run_until(&mut trial.cluster, |cluster| !chain(cluster, LOCKED).on_best_chain(block));
+    run_until(&mut trial.cluster, |cluster| !chain(cluster, LOCKED).on_best_chain(block).found());
 
     assert_that_payments_go_on_from(block, trial);
 }
@@ -155,7 +159,8 @@ fn overridden_devices_seal_no_rival_of_a_mined_payout_whose_seal_no_disk_holds()
     let block = recorded_in(cluster, LOCKED).unwrap();
     run_until(cluster, |it| paid_from(it).unwrap().height >= block.height);
     let relied_on = paid_from(cluster).unwrap();
-    let blocks = (block.height.0..=relied_on.height.0).map(|it| chain(cluster, LOCKED).block_at(Height(it)));
+    let blocks =
+        (block.height.0..=relied_on.height.0).map(|it| chain(cluster, LOCKED).block_at(Height(it)).kept());
     let blocks = Vec::from_iter(blocks.map(Option::unwrap));
 
     disks.iter().for_each(|(host, disk)| Loss::Machine.strike(cluster, *host, disk));
@@ -167,7 +172,7 @@ fn overridden_devices_seal_no_rival_of_a_mined_payout_whose_seal_no_disk_holds()
     cluster.devices().for_each(|host| _ = cluster.call(host, |it, _| it.operator().vouch_for(newest)));
     run_until(cluster, |it| chain(it, LOCKED).sealed().height >= relied_on.height);
 
-    assert!(chain(cluster, LOCKED).on_best_chain(relied_on), "a rival of the paid block is final");
+    assert!(chain(cluster, LOCKED).on_best_chain(relied_on).found(), "a rival of the paid block is final");
     trial.work_for(seconds(5)).unwrap();
     trial.finish().unwrap();
 }
@@ -266,7 +271,7 @@ fn with_a_dead_devices_polka(seed: u64) -> Option<Trial> {
     cluster.run_for(seconds(15));
     cluster.heal();
     run_until(cluster, |cluster| {
-        members.iter().all(|&host| !chain(cluster, host).on_best_chain(first_block))
+        members.iter().all(|&host| !chain(cluster, host).on_best_chain(first_block).found())
     });
     devices.iter().filter(|&&host| host != survivor).for_each(|&host| cluster.start(host));
     let (dead, _) = cut_round_short(cluster)?;
@@ -331,7 +336,8 @@ fn with_a_settlement_that_rivals_a_polka(epoch_blocks: u64, is_undone: bool) -> 
 
     let cluster = &mut trial.cluster;
     assert!(
-        chain(cluster, DYING).sealed().height > block.height && !chain(cluster, DYING).on_best_chain(block)
+        chain(cluster, DYING).sealed().height > block.height
+            && !chain(cluster, DYING).on_best_chain(block).found()
     );
     if is_undone {
         cluster.set_market_rate(5);
@@ -422,7 +428,7 @@ fn a_device_cannot_make_a_fork_final_with_a_payout_that_it_kept_back() {
     }
     cluster.run_for(seconds(1));
 
-    assert!(chain(cluster, victim).on_best_chain(fork[0].id()), "the payout was not taken as signed");
+    assert!(chain(cluster, victim).on_best_chain(fork[0].id()).found(), "the payout was not taken as signed");
     assert_eq!(chain(cluster, victim).sealed(), sealed, "a block that Basalt never settled is final");
 }
 
@@ -434,7 +440,7 @@ fn a_settlement_that_was_buried_wins_against_a_higher_one_that_was_only_signed()
     drop_stale_blocks(cluster);
     cluster.crash(DYING);
     let settled = chain(cluster, PRODUCER).sealed();
-    run_until(cluster, |cluster| chain(cluster, WIPED).on_best_chain(settled));
+    run_until(cluster, |cluster| chain(cluster, WIPED).on_best_chain(settled).found());
     cluster.run_for(seconds(5));
 
     let (honest, ours) = (cluster.replica(PRODUCER).unwrap().custody(), chain(cluster, WIPED));
@@ -448,7 +454,7 @@ fn a_settlement_that_was_buried_wins_against_a_higher_one_that_was_only_signed()
     show(cluster, WIPED, &rival);
     cluster.show_settlement(WIPED, only_signed);
     cluster.run_for(seconds(10));
-    assert!(block.height > settled.height && chain(cluster, WIPED).on_best_chain(block));
+    assert!(block.height > settled.height && chain(cluster, WIPED).on_best_chain(block).found());
 
     cluster.restore_stale_blocks();
     cluster.start(DYING);
@@ -546,7 +552,9 @@ fn a_lock_whose_block_a_liar_keeps_back_after_a_reorg_does_not_bind_a_device_tha
     let parent = chain(cluster, liar).header_at(block.height.minus(1)).unwrap();
     let branch = heavier_branch(cluster, liar, parent, 5);
     show(cluster, liar, &branch);
-    run_until(cluster, |it| it.hosts().all(|host| host == down || !chain(it, host).on_best_chain(block)));
+    run_until(cluster, |it| {
+        it.hosts().all(|host| host == down || !chain(it, host).on_best_chain(block).found())
+    });
     cluster.hold_back_seals(liar);
     cluster.swap_disk(down, &MemoryStore::default());
 

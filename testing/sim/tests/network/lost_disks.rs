@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use chain::testing::Kept;
 use chain::{BURIED_DEPTH, Chain, Hashrate, RequestStatus};
 use primitives::{BlockId, Millis, RequestId, Sats, SealNumber};
 use replica::{Needs, Read, Unready};
@@ -397,7 +398,9 @@ fn with_a_seal_that_only_its_devices_know(emergency_delay_blocks: u32) -> (Trial
     cluster.run_for(seconds(15));
     cluster.heal();
     cluster.cut_off(&voters, true);
-    run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(sealed)));
+    run_until(cluster, |cluster| {
+        members.iter().all(|&host| !chain(cluster, host).on_best_chain(sealed).found())
+    });
     (trial, backups)
 }
 
@@ -423,7 +426,7 @@ fn expect_one_history(mut trial: Trial) {
     let told = final_at(HostId(0));
     let is_off = |&host: &HostId| {
         let height = told.height.min(final_at(host).height);
-        chain(cluster, host).id_at(height) != chain(cluster, HostId(0)).id_at(height)
+        chain(cluster, host).id_at(height).kept() != chain(cluster, HostId(0)).id_at(height).kept()
     };
     let off = cluster.hosts().filter(is_off).count();
     let halted = cluster.hosts().filter_map(|host| cluster.replica(host)?.halt_reason()).collect::<Vec<_>>();
@@ -516,7 +519,7 @@ fn expect_a_halt_and_no_double_payment(mut trial: Trial) {
     cluster.run_for(seconds(30));
 
     let (kept, lost): (Vec<_>, Vec<_>) =
-        cluster.hosts().partition(|&host| chain(cluster, host).on_best_chain(told));
+        cluster.hosts().partition(|&host| chain(cluster, host).on_best_chain(told).found());
     assert!(kept.contains(&HostId(0)) && !lost.is_empty());
     assert!(lost.iter().all(|&host| cluster.replica(host).unwrap().halt_reason().is_some()));
     assert!(kept.into_iter().all(|host| !answers(cluster, host)));
@@ -866,7 +869,8 @@ fn with_every_signer_of_a_seal_on(loss: Loss, disk: impl Fn(&Arc<MemoryStore>) -
     cluster.run_for(seconds(20));
 
     let is_undone = |host| {
-        chain(cluster, host).sealed().height >= told.height && !chain(cluster, host).on_best_chain(told)
+        chain(cluster, host).sealed().height >= told.height
+            && !chain(cluster, host).on_best_chain(told).found()
     };
     assert!(!cluster.devices().any(is_undone), "the devices have sealed another history");
     trial
@@ -1268,7 +1272,7 @@ fn restored_founders_that_are_cut_off_from_the_only_other_voter_make_a_second_se
     cluster.heal();
     cluster.keep_back(0.0);
     expect_another_seal(cluster, &hosts(0..4));
-    assert!(cluster.hosts().all(|host| chain(cluster, host).on_best_chain(first.block())));
+    assert!(cluster.hosts().all(|host| chain(cluster, host).on_best_chain(first.block()).found()));
 }
 
 fn forget_the_first_precommits(loss: Loss, have_marks: bool) {
@@ -1707,7 +1711,9 @@ fn a_wiped_device_seals_nothing_against_a_payout_that_it_signed_before_the_other
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
     cluster.run_for(seconds(15));
     cluster.heal();
-    run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(block)));
+    run_until(cluster, |cluster| {
+        members.iter().all(|&host| !chain(cluster, host).on_best_chain(block).found())
+    });
     cluster.producers().for_each(|host| cluster.crash(host));
     cluster.devices().for_each(|host| cluster.start(host));
     cluster.call(late, |it, _| it.operator().confirm_disk().unwrap());
@@ -1797,7 +1803,9 @@ fn restore_a_signer_of_an_emergency_payout(loss: Loss, witness: Witness) {
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
     cluster.run_for(seconds(15));
     cluster.heal();
-    run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(block)));
+    run_until(cluster, |cluster| {
+        members.iter().all(|&host| !chain(cluster, host).on_best_chain(block).found())
+    });
     hosts(u8::from(witness == Witness::Nobody)..4).into_iter().for_each(|host| cluster.start(host));
     let_them_try(cluster, &hosts(1..4));
     cluster.run_for(seconds(10));
@@ -1893,7 +1901,7 @@ fn restore_a_signer_behind_a_stalled_server(loss: Loss, learns: Learns) {
     cluster.run_for(seconds(15));
 
     let chain = chain(cluster, old);
-    assert!(chain.tip().height > block.height && !chain.on_best_chain(block));
+    assert!(chain.tip().height > block.height && !chain.on_best_chain(block).found());
     assert!(
         chain.sealed().height < block.height,
         "a rival is sealed while Basalt could still mine the payout"
@@ -1957,7 +1965,7 @@ fn a_payout_from_before_its_start_ends_no_doubt() {
     cluster.start(old);
     let_them_try(cluster, &[old]);
     run_until(cluster, |it| {
-        has_rejoined(it, old) && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
+        has_rejoined(it, old) && members.iter().all(|&host| !chain(it, host).on_best_chain(block).found())
     });
     cluster.devices().for_each(|host| cluster.hold_server_at(host, None));
     cluster.run_for(seconds(5));
@@ -1965,7 +1973,7 @@ fn a_payout_from_before_its_start_ends_no_doubt() {
     cluster.run_for(seconds(15));
 
     let chain = chain(cluster, old);
-    assert!(chain.tip().height > block.height && !chain.on_best_chain(block));
+    assert!(chain.tip().height > block.height && !chain.on_best_chain(block).found());
     assert!(
         chain.sealed().height < block.height,
         "a rival is sealed while Basalt could still mine the payout"
@@ -2018,7 +2026,7 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
     cluster.start(old);
     let_them_try(cluster, &[old]);
     run_until(cluster, |it| {
-        has_rejoined(it, old) && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
+        has_rejoined(it, old) && members.iter().all(|&host| !chain(it, host).on_best_chain(block).found())
     });
     match put_right {
         PutRight::BeforeThePayoutIsRead => cluster.skew_clock(old, 0),
@@ -2029,7 +2037,7 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
         }
     }
     cluster.heal();
-    run_until(cluster, |cluster| chain(cluster, old).header(earlier).is_some());
+    run_until(cluster, |cluster| chain(cluster, old).header(earlier).kept().is_some());
     cluster.devices().for_each(|host| cluster.hold_server_at(host, None));
     run_until(cluster, |cluster| chain(cluster, old).sealed() == earlier);
     if put_right == PutRight::Afterwards {
@@ -2039,7 +2047,9 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
     cluster.run_for(lag + seconds(15));
 
     let is_sealed = |cluster: &Cluster| chain(cluster, old).sealed().height >= block.height;
-    assert!(chain(cluster, old).tip().height > block.height && !chain(cluster, old).on_best_chain(block));
+    assert!(
+        chain(cluster, old).tip().height > block.height && !chain(cluster, old).on_best_chain(block).found()
+    );
     assert!(!is_sealed(cluster), "a rival is sealed while Basalt could still mine the payout");
     let seal = chain(cluster, old).last_seal_number();
     if matches!(put_right, PutRight::Never | PutRight::NorAreTheOthers) {
@@ -2115,7 +2125,7 @@ fn during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotte
     // They may have signed an earlier payout too, for a block from before the fork.
     let pledged = |cluster: &Cluster, host| {
         let blocks = cluster.replica(host).unwrap().custody().finality().must_agree(chain(cluster, host));
-        blocks.into_iter().find(|&block| !chain(cluster, loner).on_best_chain(block))
+        blocks.into_iter().find(|&block| !chain(cluster, loner).on_best_chain(block).found())
     };
     let has_signed =
         |cluster: &Cluster, host| has_pending_payout(cluster, host) && pledged(cluster, host).is_some();
@@ -2129,7 +2139,9 @@ fn during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotte
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
     cluster.run_for(seconds(15));
     cluster.heal();
-    run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(block)));
+    run_until(cluster, |cluster| {
+        members.iter().all(|&host| !chain(cluster, host).on_best_chain(block).found())
+    });
     hosts(1..4).into_iter().for_each(|host| cluster.start(host));
     accept_the_loss(cluster);
     cluster.run_for(seconds(15));
@@ -2270,12 +2282,14 @@ fn a_handover_from_before_its_start_ends_no_doubt_although_the_device_had_not_se
     cluster.cut_off(&[old, far, follower], true);
     cluster.start(old);
     let_them_try(cluster, &[old]);
-    run_until(cluster, |it| members.iter().all(|&host| !chain(it, host).on_best_chain(block)));
+    run_until(cluster, |it| members.iter().all(|&host| !chain(it, host).on_best_chain(block).found()));
     assert_eq!(chain(cluster, old).office().epoch(), first);
     cluster.hosts().for_each(|host| cluster.hold_server_at(host, None));
     cluster.heal();
     cluster.run_for(seconds(15));
-    assert!(chain(cluster, old).tip().height > block.height && !chain(cluster, old).on_best_chain(block));
+    assert!(
+        chain(cluster, old).tip().height > block.height && !chain(cluster, old).on_best_chain(block).found()
+    );
     let sealed = chain(cluster, old).sealed();
     assert!(sealed.height < block.height, "a rival is sealed while Basalt could still mine the payout");
 
@@ -2347,7 +2361,7 @@ fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one()
         cluster.start(host);
     }
     let_them_try(cluster, &restored);
-    run_until(cluster, |it| members.iter().all(|&host| !chain(it, host).on_best_chain(block)));
+    run_until(cluster, |it| members.iter().all(|&host| !chain(it, host).on_best_chain(block).found()));
     assert!(chain(cluster, old).last_seal().is_none());
     cluster.run_for(seconds(5));
     cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
@@ -2358,7 +2372,9 @@ fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one()
     run_until(cluster, |cluster| chain(cluster, old).tip() == chain(cluster, loner).tip());
     cluster.run_for(seconds(15));
 
-    assert!(chain(cluster, old).tip().height > block.height && !chain(cluster, old).on_best_chain(block));
+    assert!(
+        chain(cluster, old).tip().height > block.height && !chain(cluster, old).on_best_chain(block).found()
+    );
     let sealed = chain(cluster, old).sealed();
     assert!(sealed.height < block.height, "a rival is sealed while Basalt could still mine the payout");
 
@@ -2416,7 +2432,7 @@ fn founders_seal_no_rival_if_a_device_sees_the_deadline_only_after_it_has_answer
     cluster.run_for(seconds(15));
 
     let chain = chain(cluster, old);
-    assert!(chain.tip().height > block.height && !chain.on_best_chain(block));
+    assert!(chain.tip().height > block.height && !chain.on_best_chain(block).found());
     assert!(
         chain.sealed().height < block.height,
         "a rival is sealed while Basalt could still mine the payout"

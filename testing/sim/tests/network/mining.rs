@@ -1,5 +1,6 @@
 //! Rigs mine when they run, for the key that they are pointed at.
 
+use chain::testing::Kept;
 use chain::{Hashrate, Header};
 use primitives::Height;
 use sim::{Cluster, HostId, Topology};
@@ -11,7 +12,7 @@ const PRODUCER: HostId = HostId(4);
 /// The headers of that producer's blocks, as it has them.
 fn its_blocks(cluster: &Cluster) -> Vec<Header> {
     let (chain, rig) = (chain(cluster, PRODUCER), cluster.replica(PRODUCER).unwrap().rigs()[0].id);
-    let headers = (1..=chain.tip().height.0).filter_map(|height| chain.header_at(Height(height)));
+    let headers = (1..=chain.tip().height.0).filter_map(|height| chain.header_at(Height(height)).kept());
     headers.filter(|header| header.rig == rig).collect()
 }
 

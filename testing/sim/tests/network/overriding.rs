@@ -1,5 +1,6 @@
 //! An operator overrides a cold device, and may name too low a block.
 
+use chain::testing::Kept;
 use chain::{Relation, RequestStatus};
 use primitives::{BlockHash, BlockId, RequestId, Sats, SealNumber};
 use replica::{Contradiction, Order, Override};
@@ -253,7 +254,7 @@ fn restored_with_the_block_but_not_its_seal() -> (Trial, RequestId, BlockId) {
     backups.iter().for_each(|(host, disk)| Loss::Machine.strike(cluster, *host, disk));
     backups.iter().for_each(|(host, _)| cluster.start(*host));
     cluster.run_for(seconds(3));
-    assert!(chain(cluster, HostId(0)).on_best_chain(block) && !is_saved_at(cluster, HostId(0), id));
+    assert!(chain(cluster, HostId(0)).on_best_chain(block).found() && !is_saved_at(cluster, HostId(0), id));
     (trial, id, block)
 }
 
@@ -332,7 +333,7 @@ fn devices_seal_no_rival_of_a_named_block() {
     cluster.heal();
     run_until(cluster, |it| chain(it, LATE).deep().height > named.height);
     cluster.run_for(seconds(10));
-    assert!(!chain(cluster, LATE).on_best_chain(named), "the named block has lost");
+    assert!(!chain(cluster, LATE).on_best_chain(named).found(), "the named block has lost");
     assert_eq!(chain(cluster, LATE).relation(named, chain(cluster, LATE).sealed()), Relation::Compatible);
     assert_eq!(cluster.replica(LATE).unwrap().signers().absence().map(|it| it.wait), Some(Wait::Seal(named)));
 }

@@ -1,6 +1,7 @@
 //! The power fails at every device, and the members bring them back. No operator acts in these stories unless one is shown to.
 
 use chain::Relation;
+use chain::testing::Kept;
 use primitives::{BlockId, Millis, RequestId, Sats};
 use rayon::prelude::*;
 use replica::{Contradiction, Order};
@@ -192,7 +193,7 @@ fn with_rival_tips() -> Trial {
     cluster.cut_off(&Vec::from_iter(cluster.followers().chain([heaviest])), true);
     run_until(cluster, |it| {
         let deep = chain(it, heaviest).deep();
-        deep.height.plus(4) < chain(it, next).deep().height && !chain(it, next).on_best_chain(deep)
+        deep.height.plus(4) < chain(it, next).deep().height && !chain(it, next).on_best_chain(deep).found()
     });
     cluster.run_for(seconds(1));
     cluster.heal();

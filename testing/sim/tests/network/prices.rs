@@ -1,5 +1,6 @@
 //! Prices are in consensus, so a moving market and reorgs of the commitment must cost no more than time.
 
+use chain::testing::Kept;
 use chain::{Obstacle, Peg, RequestError};
 use primitives::{Height, Sats};
 use sim::{Cluster, HostId, Topology, Trial};
@@ -47,7 +48,8 @@ fn withdrawals_go_on_through_reorgs_of_sealed_prices() {
         }
         trial.finish().unwrap();
         let chain = chain(&trial.cluster, HostId(0));
-        let mut headers = (0..chain.sealed().height.0).filter_map(|height| chain.header_at(Height(height)));
+        let mut headers =
+            (0..chain.sealed().height.0).filter_map(|height| chain.header_at(Height(height)).kept());
         let peg = trial.cluster.replica(HostId(0)).unwrap().custody().peg();
         headers.any(|it| peg.price(it.basalt_height) != Some((it.price, it.paid)))
     };

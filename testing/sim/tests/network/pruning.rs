@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chain::Chain;
+use chain::{Chain, Lookup};
 use primitives::{BasaltHeight, Height, Seq};
 use replica::{Needs, Unready};
 use sim::{Cluster, HostId, Operators, Trial};
@@ -68,7 +68,7 @@ fn a_device_that_prunes_holds_a_fraction_of_the_rows_and_signs_the_same_snapshot
     let deep = BasaltHeight(trial.cluster.ledger().height() - DEPTH);
     let (_, base) = all.commitments().find(|(_, it)| it.basalt_height <= deep).unwrap();
     let first = own.first_height().next();
-    assert!(first <= base.block.height && own.block_at(first.minus(1)).is_none());
+    assert!(first <= base.block.height && matches!(own.block_at(first.minus(1)), Lookup::NotKept));
     assert_eq!(own.blocks_from(first).count() as u64, own.tip().height.next().since(first));
     assert_eq!(own.seatings_at(Height(1)..=first).len(), all.seatings_at(Height(1)..=first).len());
 

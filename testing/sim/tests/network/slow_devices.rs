@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use chain::Hashrate;
+use chain::testing::Kept;
 use cosign::protocol::message::{Message, NonceRequest, SessionId};
 use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;
@@ -99,7 +100,7 @@ impl Hour {
             }
             cluster.run_for(BEAT);
             let (now, height) = (cluster.now(), cluster.ledger().height());
-            let deep = most(cluster, |it| Some(it.chain().recorded_at(it.chain().deep())?.0));
+            let deep = most(cluster, |it| Some(it.chain().recorded_at(it.chain().deep()).kept()?.0));
             unsent.extend((waits.len() + unsent.len()..deep as usize).map(|_| (now, height)));
             if !unsent.is_empty() {
                 let baton = |it: &Replica| {

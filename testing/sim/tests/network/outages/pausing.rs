@@ -1,6 +1,7 @@
 //! Operators pause their signers.
 
 use chain::DAY_SLOTS;
+use chain::testing::Kept;
 use cosign::coordinator::answers::Response;
 use policy::tx::refusal::Refusal;
 use primitives::{BlockId, Millis, Sats};
