@@ -362,9 +362,7 @@ impl Signer {
         let recovering =
             state.permits(chain, own, Act::Recover).ok().map(|()| state.floors.others().len() + 1);
         let is_able = recovering >= Some(chain.federation().threshold());
-        let is_stranded = |block: BlockId| {
-            block.height <= chain.deep().height && matches!(chain.on_best_chain(block), Absent)
-        };
+        let is_stranded = |block| is_stranded(chain, block);
         let is_overdue = state.seals_stopped_for(now) >= LONGEST_WAIT;
         let needs_operator_at = match wait {
             Wait::KeyInUse | Wait::Founders | Wait::OldWords => Millis::MAX,
@@ -416,6 +414,11 @@ impl Signer {
             }),
         })
     }
+}
+
+/// Whether a rival of `block` is deep.
+fn is_stranded(chain: &Chain, block: BlockId) -> bool {
+    block.height <= chain.deep().height && matches!(chain.on_best_chain(block), Absent)
 }
 
 /// Whether Basalt should long have buried a payout that relies on the device's stamp.
