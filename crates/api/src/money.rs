@@ -1,6 +1,7 @@
 //! Balances, prices, and the vault's books.
 
-use bitcoin::{OutPoint, ScriptBuf};
+use bitcoin::{OutPoint, Script, ScriptBuf};
+use chain::Tariff;
 use primitives::{BasaltHeight, Epoch, FeeRate, Key, RequestId, Sats};
 use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
@@ -108,6 +109,24 @@ pub struct Prices {
     pub account_fee: Sats,
 }
 
+impl Prices {
+    /// A fee up to this is never out of proportion, however small the payment or quiet the market.
+    pub const SMALL_FEE: Sats = Sats(10_000);
+
+    /// What a withdrawal to `script` costs without the backlog's surcharge.
+    pub fn market_fee(&self, script: &Script) -> Sats {
+        self.base_rate.fee_for(Tariff::size_of_withdrawal(script)).max(self.transfer_fee)
+    }
+
+    /// The fee limit to offer unless the payer names one: twice the market's fee, as far as the amount is worth that.
+    ///
+    /// It must not follow `rate`. A payer's own withdrawals raise that, so each would offer more than the last.
+    pub fn usual_limit(&self, amount: Sats, script: &Script) -> Sats {
+        let market = self.market_fee(script);
+        market.saturating_mul(2).min(amount.max(Self::SMALL_FEE)).max(market)
+    }
+}
+
 /// What a withdrawal costs now, and how long it should take. The block that records it sets the fee.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Quote {
@@ -115,7 +134,8 @@ pub struct Quote {
     pub amount: Sats,
     /// The fee at the present price: for this recipient, or for the most expensive kind if none was named.
     pub fee: Sats,
-    /// A `max_fee` that leaves room for the price to rise. The account pays only the fee.
+    /// A `max_fee` that leaves room for the market to double. The account pays only the fee. It follows `base_rate`, so in a large
+    /// backlog it is below `fee`, and the withdrawal then waits until the backlog has shrunk.
     pub max_fee: Sats,
     /// Where the fee comes from.
     pub prices: Prices,

@@ -82,7 +82,11 @@ impl Tariff {
 
     /// The fee for a withdrawal to `script`. Every node keeps it for ever, so it pays no less than a transfer.
     pub fn withdrawal_fee(self, params: &Params, script: &Script) -> Sats {
-        let size = OUTPUT_OVERHEAD + VBytes(script.len() as u64) + SHARE_OF_PAYOUT;
-        self.rate(params).fee_for(size).max(params.transfer_fee)
+        self.rate(params).fee_for(Self::size_of_withdrawal(script)).max(params.transfer_fee)
+    }
+
+    /// What a withdrawal to `script` is charged for.
+    pub fn size_of_withdrawal(script: &Script) -> VBytes {
+        OUTPUT_OVERHEAD + VBytes(script.len() as u64) + SHARE_OF_PAYOUT
     }
 }

@@ -47,7 +47,7 @@ async fn a_cancelled_reference_stays_cancelled_on_every_machine_even_if_no_node_
     assert_eq!(withdrawals_made(&network).await, 0);
 }
 
-async fn run_python(network: &Network, case: &str) {
+pub(crate) async fn run_python(network: &Network, case: &str) {
     let mut python = network.program(repository(".venv/bin/python"));
     python.arg("-B").arg(repository("crates/larkspur/tests/product/retries.py"));
     python.args([case, env!("CARGO_BIN_EXE_larkspur")]);

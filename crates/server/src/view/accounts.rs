@@ -13,9 +13,6 @@ use crate::error::HttpError;
 /// The dust limit of P2PKH, which is the highest.
 const ENOUGH_FOR_ANY_RECIPIENT: Sats = Sats(546);
 
-/// The maximum fee that a quote suggests, as a multiple of the fee.
-const ROOM_FOR_THE_PRICE: u64 = 2;
-
 pub(super) fn prices(chain: &Chain) -> Prices {
     let (params, tariff) = (&chain.genesis().params, chain.tariff());
     Prices {
@@ -68,8 +65,8 @@ impl Snapshot {
             return Err(RequestError::Dust { amount, least: minimum }.into());
         }
         let largest = ScriptBuf::new().to_p2wsh();
-        let (counts, fee) =
-            (self.progress.counts, withdrawal_fee(&self.chain, script.as_ref().unwrap_or(&largest)));
+        let priced = script.as_ref().unwrap_or(&largest);
+        let (counts, fee) = (self.progress.counts, withdrawal_fee(&self.chain, priced));
         let (ahead, delay) = (counts.recorded.saturating_sub(counts.paid), self.progress.delay.clone());
         // The fee follows Larkspur's own headers, so a node that has lost Basalt can still quote that.
         let expected_seconds = (delay.is_none() && self.standing.meets(replica::Needs::BOTH_CHAINS.lately()))
@@ -77,7 +74,7 @@ impl Snapshot {
         Ok(Quote {
             amount,
             fee,
-            max_fee: fee.saturating_mul(ROOM_FOR_THE_PRICE),
+            max_fee: self.status.prices.usual_limit(amount, priced),
             prices: self.status.prices,
             total: amount + fee,
             minimum,
