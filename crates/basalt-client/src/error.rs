@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use books::basalt::Failure;
 use primitives::BasaltHeight;
 use reqwest::StatusCode;
 
@@ -145,6 +146,10 @@ impl Error {
         Self::Unexpected(quoted(&what.to_string()))
     }
 
+    pub(super) fn unavailable(self) -> Failure {
+        Failure::Unavailable(self.to_string())
+    }
+
     /// Whether the server has judged a transaction, and will not take it.
     pub(super) fn is_rejection(&self) -> bool {
         matches!(self, Self::Refused { code, .. } if REJECTED.contains(code))
@@ -153,6 +158,13 @@ impl Error {
     /// Whether the server works, and does not have the block that it was asked for.
     pub(super) fn lacks_block(&self) -> bool {
         matches!(self, Self::Pruned | Self::Refused { code: NOT_FOUND | MISCELLANEOUS, .. })
+    }
+}
+
+impl From<Error> for Failure {
+    /// For a call that asks for a block. An answer that cannot be read shows nothing, so it counts as none.
+    fn from(error: Error) -> Self {
+        if error.lacks_block() { Self::Gone } else { error.unavailable() }
     }
 }
 

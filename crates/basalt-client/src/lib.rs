@@ -26,7 +26,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use bitcoin::consensus::encode::serialize;
 use bitcoin::{Block, OutPoint, Transaction};
-use books::basalt::{BasaltBlock, BasaltTx, Fetched, MempoolSnapshot, Reply, Request};
+use books::basalt::{BasaltBlock, BasaltTx, Failure, Fetched, MempoolSnapshot, Reply, Request};
 use chain::Genesis;
 pub use checked_chain::CheckedChain;
 use error::ALREADY_MINED;
@@ -114,8 +114,6 @@ impl Client {
     }
 
     /// Serves one request. It always returns a reply, within a bounded time.
-    ///
-    /// The servers have noted the cause of each failure, so a reply only says that there was one.
     pub async fn serve(&self, request: Request) -> Reply {
         let servers = &self.servers;
         match request {
@@ -125,7 +123,9 @@ impl Client {
                 }
                 Reply::Block(servers.follow(height, parent).await)
             }
-            Request::Mempool { baton, coins } => Reply::Mempool(self.snapshot(baton, &coins).await.ok()),
+            Request::Mempool { baton, coins } => {
+                Reply::Mempool(self.snapshot(baton, &coins).await.map_err(Error::unavailable))
+            }
             Request::Outputs(outpoints) => {
                 let lookup = tokio::sync::Mutex::new(Lookup::of(&outpoints));
                 _ = servers.ask(Need::Lookups, |it| async { lookup.lock().await.ask(&it.rpc).await }).await;
@@ -135,21 +135,27 @@ impl Client {
             Request::OldBlock(hash) => {
                 let block =
                     servers.ask(Need::OldBlocks, |it| blocks::download(&it.rpc, it.peer.as_ref(), hash));
-                Reply::OldBlock(block.await.ok().map(Arc::new))
+                Reply::OldBlock(block.await.map(Arc::new).map_err(Failure::from))
             }
             Request::Witnesses(height) => Reply::Witnesses(
-                servers.ask(Need::Witnesses, |it| self.witnesses(&it.rpc, height)).await.ok(),
+                servers
+                    .ask(Need::Witnesses, |it| self.witnesses(&it.rpc, height))
+                    .await
+                    .map_err(Failure::from),
             ),
             Request::StaleBlock(hash) => {
                 let block = servers.ask(Need::StaleBlocks, |it| blocks::whole(&it.rpc, hash));
-                Reply::StaleBlock(block.await.ok().map(Arc::new))
+                Reply::StaleBlock(block.await.map(Arc::new).map_err(Failure::from))
             }
             Request::ConnectedBlock(hash) => {
                 let block = servers.ask(Need::Burials, |it| blocks::connected(&it.rpc, hash));
-                Reply::ConnectedBlock(block.await.ok().map(Arc::new))
+                Reply::ConnectedBlock(block.await.map(Arc::new).map_err(Failure::from))
             }
             Request::Broadcast(tx) => {
-                let outcome = self.broadcast(&tx).await.map_err(|error| error.to_string());
+                let outcome = self.broadcast(&tx).await.map_err(|error| match error.is_rejection() {
+                    true => Failure::refusal(error),
+                    false => error.unavailable(),
+                });
                 Reply::Broadcast { txid: tx.compute_txid(), outcome }
             }
         }

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Instant;
 
 use bitcoin::BlockHash;
-use books::basalt::Fetched;
+use books::basalt::{Failure, Fetched};
 use chain::{BasaltStart, Genesis, Params};
 use futures::future::join_all;
 use primitives::{BasaltHeight, FeeRate};
@@ -201,7 +201,7 @@ impl Servers {
         if let Some(end) = lock(&self.end).take_if(|it| height <= it.height || parent == Some(it.hash)) {
             *lock(&self.newest) = Some(end);
         }
-        let mut chosen = self.chosen.subscribe();
+        let (mut chosen, mut failure) = (self.chosen.subscribe(), None);
         for _ in 0..self.all.len() {
             let place = *chosen.borrow_and_update();
             let server = &self.all[place];
@@ -223,6 +223,7 @@ impl Servers {
                 self.note_outage(false);
                 return fetched;
             }
+            failure = and_also(failure, fetched.err().map(Failure::from));
             self.survey().await;
             if std::ptr::eq(server, self.in_use()) {
                 break;
@@ -232,7 +233,7 @@ impl Servers {
         // Of several servers, another may yet come up.
         match &self.all[..] {
             [only] if only.is_foreign() => Fetched::OtherChain,
-            _ => Fetched::Unreachable,
+            _ => Fetched::Failed(failure.unwrap_or_else(Failure::outage)),
         }
     }
 
@@ -434,6 +435,11 @@ impl Server {
         let [tip] = self.rpc.calls([("getblockchaininfo", json!([]))]).await?;
         tip.parse()
     }
+}
+
+/// What two servers' failures come to. A block is gone only if both say so.
+fn and_also(first: Option<Failure>, second: Option<Failure>) -> Option<Failure> {
+    first.clone().filter(|it| *it != Failure::Gone).or(second).or(first)
 }
 
 fn lock<T>(value: &Mutex<T>) -> MutexGuard<'_, T> {

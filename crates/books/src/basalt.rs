@@ -12,6 +12,8 @@ use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Txid, Witness};
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 use vault::DepositAddress;
 
+pub use crate::failure::{Answer, Failure, Ground};
+
 /// The confirmation target of [`Estimate::urgent`], in blocks.
 pub const URGENT_TARGET: u16 = 1;
 /// The confirmation target of [`Estimate::patient`]. It is far more than the sweeps that one payout's fee outputs
@@ -58,29 +60,29 @@ pub enum Request {
 pub enum Reply {
     /// See [`Fetched`].
     Block(Fetched),
-    /// `None` if Basalt could not be reached, or its mempool changed in the middle of the query.
-    Mempool(Option<MempoolSnapshot>),
+    /// It is also unavailable if the mempool kept changing in the middle of the query.
+    Mempool(Answer<MempoolSnapshot>),
     /// What is in neither list is spent, or not mined.
     Outputs {
         /// Those that are.
         unspent: Vec<Utxo>,
-        /// Those for which Basalt gave no answer.
+        /// Those for which Basalt was [unavailable](Failure::Unavailable).
         failed: Vec<OutPoint>,
     },
-    /// `None` if Basalt could not be reached, or has no such block.
-    OldBlock(Option<Arc<BasaltBlock>>),
+    /// The block, unless it is gone or unavailable.
+    OldBlock(Answer<Arc<BasaltBlock>>),
     /// The same.
-    Witnesses(Option<Witnesses>),
+    Witnesses(Answer<Witnesses>),
     /// The same.
-    StaleBlock(Option<Arc<bitcoin::Block>>),
+    StaleBlock(Answer<Arc<bitcoin::Block>>),
     /// The same.
-    ConnectedBlock(Option<Arc<bitcoin::Block>>),
+    ConnectedBlock(Answer<Arc<bitcoin::Block>>),
     /// Whether the transaction is in the mempool now.
     Broadcast {
         /// The transaction.
         txid: Txid,
-        /// Basalt's reject reason, or why it could not be reached.
-        outcome: Result<(), String>,
+        /// After [`Failure::Unavailable`] it may be there all the same.
+        outcome: Answer<()>,
     },
 }
 
@@ -103,8 +105,8 @@ pub enum Fetched {
         /// Its height.
         height: BasaltHeight,
     },
-    /// Basalt did not answer.
-    Unreachable,
+    /// The block is gone, or Basalt is unavailable.
+    Failed(Failure),
     /// The only server has another block in place of the one that genesis names.
     OtherChain,
 }

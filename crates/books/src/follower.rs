@@ -273,7 +273,7 @@ impl Follower {
             self.read_coinbase(fetched, now);
             return Ok(());
         }
-        self.is_unreachable = matches!(fetched, Fetched::Unreachable | Fetched::OtherChain);
+        self.is_unreachable = matches!(fetched, Fetched::Failed(_) | Fetched::OtherChain);
         if let Some(height) = self.asked_ahead.take() {
             self.read_ahead(height, fetched, now);
             return Ok(());
@@ -315,7 +315,7 @@ impl Follower {
                 return Err(Alarm::WrongBasalt);
             }
             // A Basalt whose tip is below ours, or beside it, is itself catching up. So is one that has not passed the winner of a reorg.
-            Fetched::Block { .. } | Fetched::NoneYet { .. } | Fetched::Unreachable => {
+            Fetched::Block { .. } | Fetched::NoneYet { .. } | Fetched::Failed(_) => {
                 if let Fetched::NoneYet { tip, height } = fetched
                     && (has_won || self.is_no_loser(height, tip))
                 {

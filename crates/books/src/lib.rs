@@ -18,6 +18,7 @@ mod coinbases;
 pub mod coins;
 pub mod commitment;
 mod dust;
+mod failure;
 pub mod fetches;
 mod filters;
 pub mod flow;

@@ -126,7 +126,7 @@ impl Node {
         };
         let (tip, tip_hash) = (BasaltHeight(server.height()), server.tip().hash);
         let fetched = match server.blocks.get(height.0 as usize) {
-            Some(_) if height.0 < server.pruned_below => Fetched::Unreachable,
+            Some(_) if height.0 < server.pruned_below => Fetched::Failed(books::basalt::Failure::Gone),
             Some(block) => Fetched::Block { block: block.clone(), tip, tip_hash },
             None => Fetched::NoneYet { tip: tip_hash, height: tip },
         };

@@ -93,7 +93,7 @@ impl ScriptedBasalt {
                     Fetched::NoneYet { tip: self.tip(), height: BasaltHeight(self.blocks.len() as u32 - 1) }
                 }
             }),
-            Request::Mempool { .. } => Reply::Mempool(Some(MempoolSnapshot {
+            Request::Mempool { .. } => Reply::Mempool(Ok(MempoolSnapshot {
                 estimate: Some(MARKET_RATE.into()),
                 payout: self.pending.clone(),
                 sweeps: Vec::new(),
@@ -102,9 +102,9 @@ impl ScriptedBasalt {
                 let unspent = outpoints.iter().filter_map(|&it| self.unspent(it)).collect();
                 Reply::Outputs { unspent, failed: Vec::new() }
             }
-            Request::OldBlock(hash) => {
-                Reply::OldBlock(self.blocks.iter().find(|it| it.hash == *hash).cloned())
-            }
+            Request::OldBlock(hash) => Reply::OldBlock(
+                self.blocks.iter().find(|it| it.hash == *hash).cloned().ok_or(books::basalt::Failure::Gone),
+            ),
             // Its transactions have none.
             Request::Witnesses(_) | Request::StaleBlock(_) | Request::ConnectedBlock(_) => return None,
             Request::Broadcast(tx) => Reply::Broadcast { txid: tx.compute_txid(), outcome: Ok(()) },

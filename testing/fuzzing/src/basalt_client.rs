@@ -103,8 +103,8 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
     let request = requests[usize::from(number) % requests.len()].clone();
     let reply = RUNTIME.block_on(LazyLock::force(&IMPOSTOR).serve(request.clone()));
     let taken = match (&request, &reply) {
-        (Request::Block { .. }, Reply::Block(fetched)) => !matches!(fetched, Fetched::Unreachable),
-        (Request::Mempool { .. }, Reply::Mempool(snapshot)) => snapshot.is_some(),
+        (Request::Block { .. }, Reply::Block(fetched)) => !matches!(fetched, Fetched::Failed(_)),
+        (Request::Mempool { .. }, Reply::Mempool(snapshot)) => snapshot.is_ok(),
         (Request::Outputs(asked), Reply::Outputs { unspent, .. }) => {
             assert!(unspent.iter().all(|utxo| asked.contains(&utxo.outpoint)));
             !unspent.is_empty()

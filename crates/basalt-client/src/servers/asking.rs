@@ -30,7 +30,8 @@ impl Unmet {
 }
 
 impl Servers {
-    /// Makes `call` at the server in use, and then at each other that may answer it. It fails with the first one's error.
+    /// Makes `call` at the server in use, and then at each other that may answer it. It fails with the first one's error, but a block
+    /// is gone only if all of them lack it.
     pub(crate) async fn ask<'a, T, F: Future<Output = Result<T, Error>>>(
         &'a self,
         need: Need,
@@ -43,7 +44,9 @@ impl Servers {
             if outcome.is_err() && self.may_stand_in(other, need).await {
                 let answer = call(other).await;
                 other.note_outcome(need, answer.as_ref().err());
-                outcome = answer.or(outcome);
+                if answer.is_ok() || outcome.as_ref().is_err_and(Error::lacks_block) {
+                    outcome = answer;
+                }
             }
         }
         self.note_outcome(need, outcome.as_ref().err());

@@ -20,7 +20,7 @@ async fn a_server_that_cannot_be_followed_is_refused_with_the_cause_and_followed
         (Condition::PrunedBelow(2), "pruned"),
     ] {
         controls.play(condition.clone()).await.unwrap();
-        assert!(matches!(fetch(&client, 1, None).await, Fetched::Unreachable), "{condition:?}");
+        assert!(matches!(fetch(&client, 1, None).await, Fetched::Failed(_)), "{condition:?}");
         let trouble = client.trouble(Need::Blocks).unwrap();
         assert!(trouble.contains(cause), "{trouble}");
     }

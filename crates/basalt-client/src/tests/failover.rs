@@ -92,7 +92,7 @@ async fn a_server_that_is_behind_or_on_a_rival_tip_is_not_used_until_its_chain_i
     fleet.controls[0].play(Condition::WarmingUp).await.unwrap();
 
     for _ in 0..3 {
-        assert!(matches!(fetch(&fleet.client, 0, None).await, Fetched::Unreachable));
+        assert!(matches!(fetch(&fleet.client, 0, None).await, Fetched::Failed(_)));
         assert!(fleet.client.height().await.is_err());
         fleet.controls[1].mine(1).await.unwrap();
     }
@@ -107,7 +107,7 @@ async fn a_server_of_another_network_is_not_used_although_it_is_first_and_its_ch
     assert_eq!(fleet.in_use(), 1);
 
     fleet.controls[1].play(Condition::WarmingUp).await.unwrap();
-    assert!(matches!(fetch(&fleet.client, 0, None).await, Fetched::Unreachable));
+    assert!(matches!(fetch(&fleet.client, 0, None).await, Fetched::Failed(_)));
 }
 
 #[tokio::test]
@@ -149,7 +149,7 @@ async fn a_server_of_another_network_is_not_used_while_the_right_one_has_yet_to_
     let fleet = Fleet::of(&[2, 1]).await;
     fleet.controls[0].mine(5).await.unwrap();
     fleet.controls[1].play(Condition::WarmingUp).await.unwrap();
-    assert!(matches!(fetch(&fleet.client, 0, None).await, Fetched::Unreachable));
+    assert!(matches!(fetch(&fleet.client, 0, None).await, Fetched::Failed(_)));
     assert!(fleet.client.snapshot(OutPoint::null(), &[]).await.is_err());
 
     fleet.controls[1].play(Condition::Healthy).await.unwrap();
@@ -223,7 +223,7 @@ async fn a_server_that_lacks_the_nodes_newest_block_does_not_take_over_from_one_
     fleet.controls[1].play(Condition::WarmingUp).await.unwrap();
     fleet.controls[2].mine(1).await.unwrap();
 
-    assert!(matches!(fetch(&client, 6, None).await, Fetched::Unreachable), "it has moved");
+    assert!(matches!(fetch(&client, 6, None).await, Fetched::Failed(_)), "it has moved");
 }
 
 #[tokio::test]

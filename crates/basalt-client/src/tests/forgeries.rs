@@ -59,7 +59,7 @@ async fn a_separate_signer_follows_no_server_whose_chain_its_node_could_change()
     let server = server_of(vec![basalt::genesis_block(&[output(COIN)])], 0, None).await;
     let client = signers_client(&server).unwrap();
 
-    assert!(matches!(fetch(&client, 0, None).await, Fetched::Unreachable));
+    assert!(matches!(fetch(&client, 0, None).await, Fetched::Failed(_)));
     assert!(client.trouble(Need::Blocks).unwrap().contains("`rpcwhitelist`"));
     block(&Client::for_node(&server.0, &server.1).unwrap(), 0, None).await;
 }
@@ -152,7 +152,7 @@ async fn takes(block: Block) -> [bool; 2] {
     let client = || Client::for_node(&settings, &genesis).unwrap();
     [
         matches!(fetch(&client(), 1, None).await, Fetched::Block { .. }),
-        matches!(client().serve(Request::StaleBlock(hash)).await, Reply::StaleBlock(Some(_))),
+        matches!(client().serve(Request::StaleBlock(hash)).await, Reply::StaleBlock(Ok(_))),
     ]
 }
 

@@ -25,11 +25,11 @@ async fn fund(fleet: &Fleet) -> [OutPoint; 3] {
 /// Whether each kind of request but that for the next block is served.
 async fn serves(client: &Client, coins: [OutPoint; 3], hash: BlockHash) -> [bool; 8] {
     let ask = async |request| match client.serve(request).await {
-        Reply::Mempool(snapshot) => snapshot.is_some(),
+        Reply::Mempool(snapshot) => snapshot.is_ok(),
         Reply::Outputs { unspent, failed } => unspent.len() == 1 && failed.is_empty(),
-        Reply::OldBlock(block) => block.is_some(),
-        Reply::Witnesses(witnesses) => witnesses.is_some(),
-        Reply::StaleBlock(block) | Reply::ConnectedBlock(block) => block.is_some(),
+        Reply::OldBlock(block) => block.is_ok(),
+        Reply::Witnesses(witnesses) => witnesses.is_ok(),
+        Reply::StaleBlock(block) | Reply::ConnectedBlock(block) => block.is_ok(),
         Reply::Broadcast { outcome, .. } => outcome.is_ok(),
         Reply::Block(_) => unreachable!(),
     };

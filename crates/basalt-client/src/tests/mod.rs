@@ -7,7 +7,7 @@ use basalt::server::{Config, Server};
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, BlockHash, ScriptBuf, TxIn, TxOut, Witness};
-use books::basalt::{BasaltBlock, PackageStats};
+use books::basalt::{BasaltBlock, Ground, PackageStats};
 use primitives::{BasaltHeight, Sats, VBytes};
 
 use super::*;
@@ -68,7 +68,7 @@ fn commit_to_transactions(block: &mut bitcoin::Block) {
     assert!(block.check_witness_commitment());
 }
 
-async fn broadcast(client: &Client, tx: &Arc<Transaction>) -> Result<(), String> {
+async fn broadcast(client: &Client, tx: &Arc<Transaction>) -> Result<(), Failure> {
     let Reply::Broadcast { outcome, .. } = client.serve(Request::Broadcast(tx.clone())).await else {
         panic!()
     };
@@ -132,7 +132,7 @@ async fn a_stale_block_shows_a_burial_only_if_the_server_once_connected_it() {
     let (controls, client, _) = start(&directory).await;
     let stale = block(&client, 2, None).await.hash;
     controls.reorg(1).await.unwrap();
-    let Reply::ConnectedBlock(Some(block)) = client.serve(Request::ConnectedBlock(stale)).await else {
+    let Reply::ConnectedBlock(Ok(block)) = client.serve(Request::ConnectedBlock(stale)).await else {
         panic!()
     };
     assert_eq!(block.block_hash(), stale);
@@ -145,8 +145,11 @@ async fn a_stale_block_shows_a_burial_only_if_the_server_once_connected_it() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
-    assert!(matches!(client.serve(Request::StaleBlock(stale)).await, Reply::StaleBlock(Some(_))));
-    assert!(matches!(client.serve(Request::ConnectedBlock(stale)).await, Reply::ConnectedBlock(None)));
+    assert!(matches!(client.serve(Request::StaleBlock(stale)).await, Reply::StaleBlock(Ok(_))));
+    assert!(matches!(
+        client.serve(Request::ConnectedBlock(stale)).await,
+        Reply::ConnectedBlock(Err(Failure::Gone))
+    ));
 }
 
 #[tokio::test]
@@ -202,18 +205,22 @@ async fn a_broadcast_may_be_repeated_and_a_refusal_gives_basalts_reason() {
     for _ in 0..2 {
         assert_eq!(broadcast(&client, &tx).await, Ok(()));
     }
-    assert!(broadcast(&client, &spend(coin, COIN - FEE)).await.unwrap_err().contains("insufficient fee"));
+    let refusal = broadcast(&client, &spend(coin, COIN - FEE)).await.unwrap_err();
+    assert!(refusal.to_string().contains("insufficient fee"));
+    assert_eq!(refusal.ground(), Some(Ground::Fee));
 
     controls.mine(1).await.unwrap();
     assert_eq!(broadcast(&client, &tx).await, Ok(()));
+    assert_eq!(broadcast(&client, &spend(coin, COIN - FEE)).await.unwrap_err().ground(), Some(Ground::Spent));
 }
 
 #[tokio::test]
 async fn an_outage_is_an_answer_that_does_not_give_away_the_password() {
     let client = Client::new("http://operator:hunter2@127.0.0.1:1", None).unwrap();
 
-    assert!(matches!(fetch(&client, 1, None).await, Fetched::Unreachable));
-    assert!(!broadcast(&client, &spend(OutPoint::null(), 1)).await.unwrap_err().contains("hunter2"));
+    assert!(matches!(fetch(&client, 1, None).await, Fetched::Failed(_)));
+    let outcome = broadcast(&client, &spend(OutPoint::null(), 1)).await;
+    assert!(matches!(outcome, Err(Failure::Unavailable(why)) if !why.contains("hunter2")));
 }
 
 #[tokio::test]

@@ -133,7 +133,7 @@ async fn a_block_with_an_emergency_payout_comes_with_its_witness_by_rest_and_bes
         for client in [&by_rest, &by_port] {
             assert_eq!(*block(client, height.0, None).await, whole);
             let again = client.serve(Request::OldBlock(whole.hash)).await;
-            assert!(matches!(again, Reply::OldBlock(Some(block)) if *block == whole));
+            assert!(matches!(again, Reply::OldBlock(Ok(block)) if *block == whole));
         }
     }
 }

@@ -101,7 +101,7 @@ impl Stub {
         let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
         tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
         for _ in 0..tries {
-            if let Reply::Witnesses(Some(found)) = client.serve(Request::Witnesses(BasaltHeight(0))).await {
+            if let Reply::Witnesses(Ok(found)) = client.serve(Request::Witnesses(BasaltHeight(0))).await {
                 let spent = Vec::from_iter(found.of_inputs.into_values().map(|(_, _, spent)| spent));
                 return assert_eq!(spent, vec![paid; reclaims]);
             }

@@ -5,11 +5,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::Txid;
+use books::basalt::{Failure, Ground};
 use policy::tx::proposal::{Proposal, Terms};
 use policy::tx::refusal::Refusal;
 use primitives::{Epoch, Key, Millis, Timer};
 
-use super::ground::Ground;
 use crate::protocol::message::{MAX_SEATS, Message, NoncesId};
 use crate::timeouts;
 
@@ -183,13 +183,15 @@ impl Answers {
     }
 
     /// Takes Basalt's answer to the broadcast of `txid`.
-    pub(super) fn broadcast_done(&mut self, now: Millis, txid: Txid, outcome: Result<(), String>) {
+    pub(super) fn broadcast_done(&mut self, now: Millis, txid: Txid, failure: Option<&Failure>) {
         let Some(duty) = self.duty_of(txid) else { return };
         self.rejections.retain(|_, it| it.is_recent(now));
         let before = self.rejections.remove(&duty);
-        let Err(reason) = outcome else { return };
+        let Some(failure) = failure else { return };
         // Each seal changes a payout. Two different forwards may each just have lost a race with another device's.
-        let is_no_race = duty == Duty::Payout || Ground::of(&reason) == Ground::Other;
+        let is_no_race =
+            duty == Duty::Payout || !matches!(failure.ground(), Some(Ground::Fee | Ground::Spent));
+        let reason = failure.to_string();
         let before = before.filter(|it| is_no_race || it.txid == txid);
         let rejections =
             Rejections { first: before.as_ref().map_or(now, |it| it.first), last: now, txid, reason };

@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
+use books::basalt::{Failure, Ground};
 use policy::view::chains::View;
 use primitives::{Epoch, Millis, Timer};
 
 use super::answers::Duty;
-use super::ground::Ground;
 use crate::timeouts;
 
 /// The refusals in a row of the spends of one baton, connector or fee output.
@@ -26,9 +26,9 @@ impl Backoff {
     /// How long to wait before the next try. A fee that is refused twice could not be raised, and is then like any other ground.
     ///
     /// Every device steps in for a spend that all servers refuse, so those of a higher `rank` try less often.
-    pub(super) fn after(&mut self, txid: Txid, ground: Ground, rank: u64) -> Millis {
+    pub(super) fn after(&mut self, txid: Txid, failure: &Failure, rank: u64) -> Millis {
         let is_repeated = self.last.replace(txid) == Some(txid);
-        if ground == Ground::Fee && !is_repeated {
+        if failure.ground() == Some(Ground::Fee) && !is_repeated {
             return timeouts::RETRY_AFTER;
         }
         self.count = self.count.saturating_add(1);
@@ -104,14 +104,15 @@ impl Refusals {
         }
     }
 
-    pub(super) fn refused(&mut self, now: Millis, sent: &Sent, ground: Ground, rank: u64) {
+    pub(super) fn refused(&mut self, now: Millis, sent: &Sent, failure: &Failure, rank: u64) {
         let Some((first, deposits)) = sent.inputs.split_first() else { return };
         let (backoff, pause) = self.pauses.entry(*first).or_default();
-        let length = backoff.after(sent.txid, ground, rank);
+        let length = backoff.after(sent.txid, failure, rank);
         pause.start(now, length);
         let Duty::Forward(set) = sent.duty else { return };
-        // One refusal can be a lost race, or a server that was away for a moment.
-        if ground != Ground::Fee && (backoff.count > 1 || self.searches.contains_key(&set)) {
+        // One refusal can be a lost race. A server that is away has judged no deposit.
+        let may_blame = matches!(failure.ground(), Some(Ground::Spent | Ground::Other));
+        if may_blame && (backoff.count > 1 || self.searches.contains_key(&set)) {
             let search = self.searches.entry(set).or_default();
             if search.narrow(deposits) {
                 search.next_trial.start(now, length);

@@ -363,25 +363,25 @@ impl Custody {
                 cx.actions.extend((!confirmed.is_empty()).then_some(Action::Announce(confirmed)));
             }
             Reply::OldBlock(block) => {
-                self.log.rereads.handle_block(block, self.follower.books(), &mut self.tracker, cx.now)
+                self.log.rereads.handle_block(block.ok(), self.follower.books(), &mut self.tracker, cx.now)
             }
             Reply::Witnesses(witnesses) => {
-                self.tracker.spenders.handle_witnesses(witnesses, &self.tracker.records, cx.now)
+                self.tracker.spenders.handle_witnesses(witnesses.ok(), &self.tracker.records, cx.now)
             }
             Reply::ConnectedBlock(block) => {
-                self.burials.handle_block(block.as_deref(), self.follower.proof(), cx.now)
+                self.burials.handle_block(block.as_deref().ok(), self.follower.proof(), cx.now)
             }
             Reply::StaleBlock(block) => {
-                self.tracker.undone.handle_block(block.as_deref(), &self.tracker.records, cx.now)
+                self.tracker.undone.handle_block(block.as_deref().ok(), &self.tracker.records, cx.now)
             }
-            Reply::Mempool(Some(snapshot)) => self.mempool.update(
+            Reply::Mempool(Ok(snapshot)) => self.mempool.update(
                 snapshot,
                 cx.poller.succeeded(),
                 self.basalt().height().unwrap_or_default(),
                 self.follower.books(),
                 &*self.store,
             ),
-            Reply::Mempool(None) => {
+            Reply::Mempool(Err(_)) => {
                 cx.poller.failed(cx.now);
                 self.mempool.poll_failed(self.basalt().height().unwrap_or_default());
             }

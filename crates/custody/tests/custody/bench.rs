@@ -713,7 +713,7 @@ impl Bench {
             }
             Action::Basalt(request) => {
                 let mut reply = self.serve(request);
-                if let Reply::Mempool(Some(snapshot)) = &mut reply {
+                if let Reply::Mempool(Ok(snapshot)) = &mut reply {
                     snapshot.payout.take_if(|_| self.lagging.contains(&node));
                     let percent = self.skew.get(&node).copied().unwrap_or(100);
                     snapshot.estimate = snapshot
@@ -724,7 +724,7 @@ impl Bench {
                             patient: it.patient.scaled(percent, 100),
                         });
                     if self.hides_mempool {
-                        reply = Reply::Mempool(None);
+                        reply = Reply::Mempool(Err(wire::Failure::outage()));
                     }
                 }
                 self.inbox.push_back((node, Event::Basalt(reply)));
@@ -769,9 +769,9 @@ impl Bench {
                 None => Fetched::NoneYet { tip: ledger.tip(), height: BasaltHeight(ledger.height()) },
             }),
             wire::Request::Mempool { coins, .. } if self.hides_sweeps && !coins.is_empty() => {
-                Reply::Mempool(None)
+                Reply::Mempool(Err(wire::Failure::outage()))
             }
-            wire::Request::Mempool { baton, coins } => Reply::Mempool(Some(snapshot(ledger, baton, &coins))),
+            wire::Request::Mempool { baton, coins } => Reply::Mempool(Ok(snapshot(ledger, baton, &coins))),
             wire::Request::Outputs(outpoints) => {
                 let utxo = |outpoint| {
                     let (output, confirmations) = ledger.confirmed(&outpoint)?;
@@ -781,26 +781,34 @@ impl Bench {
                     outpoints.into_iter().partition(|it| self.failing_lookups.contains(it));
                 Reply::Outputs { unspent: others.into_iter().filter_map(utxo).collect(), failed }
             }
-            wire::Request::OldBlock(_) if self.fails_old_blocks => Reply::OldBlock(None),
+            wire::Request::OldBlock(_) if self.fails_old_blocks => {
+                Reply::OldBlock(Err(wire::Failure::outage()))
+            }
             wire::Request::OldBlock(hash) => {
                 self.fetched.extend(ledger.known_block(&hash).map(|it| it.height));
-                Reply::OldBlock(ledger.block(&hash).map(|it| Arc::new((&**it).into())))
+                Reply::OldBlock(
+                    ledger.block(&hash).map(|it| Arc::new((&**it).into())).ok_or(wire::Failure::Gone),
+                )
             }
             wire::Request::Witnesses(height) => {
                 let block = ledger.block_at(height.0);
-                Reply::Witnesses(block.and_then(|it| wire::Witnesses::of(it, |it| ledger.output_of(it))))
+                Reply::Witnesses(
+                    block
+                        .and_then(|it| wire::Witnesses::of(it, |it| ledger.output_of(it)))
+                        .ok_or(wire::Failure::Gone),
+                )
             }
-            wire::Request::ConnectedBlock(hash) => {
-                Reply::ConnectedBlock(ledger.block(&hash).filter(|_| self.keeps_stale_blocks).cloned())
-            }
-            wire::Request::StaleBlock(hash) => {
-                Reply::StaleBlock(ledger.block(&hash).filter(|_| self.keeps_stale_blocks).cloned())
-            }
+            wire::Request::ConnectedBlock(hash) => Reply::ConnectedBlock(
+                ledger.block(&hash).filter(|_| self.keeps_stale_blocks).cloned().ok_or(wire::Failure::Gone),
+            ),
+            wire::Request::StaleBlock(hash) => Reply::StaleBlock(
+                ledger.block(&hash).filter(|_| self.keeps_stale_blocks).cloned().ok_or(wire::Failure::Gone),
+            ),
             wire::Request::Broadcast(tx) => {
                 self.before_broadcast.iter_mut().for_each(|meddle| meddle(ledger));
                 let outcome = match (self.refuses)(&tx) {
-                    Some(reason) => Err(reason.into()),
-                    None => ledger.submit((*tx).clone()).map(drop).map_err(|reject| reject.to_string()),
+                    Some(reason) => Err(wire::Failure::refusal(reason)),
+                    None => ledger.submit((*tx).clone()).map(drop).map_err(wire::Failure::refusal),
                 };
                 self.signed.push(tx.clone());
                 Reply::Broadcast { txid: tx.compute_txid(), outcome }

@@ -379,7 +379,7 @@ fn a_reclaims_witness_on_an_output_that_is_not_taproot_is_no_reclaim() {
         (spend.txid, witness.clone(), TxOut { value: Sats(60_000).into(), script_pubkey })
     }));
     let witnesses = Witnesses { block, of_inputs: inputs.collect() };
-    tell(&mut custody, &chain, None, Event::Basalt(Reply::Witnesses(Some(witnesses))));
+    tell(&mut custody, &chain, None, Event::Basalt(Reply::Witnesses(Ok(witnesses))));
 
     let (listed, _) = custody.deposits().of_account(&chain, owner.key(), None, 10);
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it.outpoint)), [outpoints[0]]);
@@ -480,7 +480,7 @@ fn an_upgraded_node_reads_again_the_blocks_that_could_hold_a_reclaim_from_a_numb
                         let asked = basalt.blocks[height.0 as usize].hash;
                         let input = (outpoint, (spend.txid, witness.clone(), address.output(Sats(60_000))));
                         let of_inputs = (asked == block).then_some(input).into_iter().collect();
-                        Some(Reply::Witnesses(Some(Witnesses { block: asked, of_inputs })))
+                        Some(Reply::Witnesses(Ok(Witnesses { block: asked, of_inputs })))
                     }
                     cosign::protocol::context::Action::Basalt(request) => basalt.serve(&request),
                     _ => None,

@@ -127,7 +127,9 @@ fn an_old_payout_vouches_for_no_rival_branch_no_gossip_and_no_bytes_outside_its_
 fn a_download_waits_for_books_that_read_old_blocks_until_they_lead_fail_or_hang() {
     let endings: [fn(&mut Story) -> Vec<Action>; 3] = [
         |story| story.read_basalt(60),
-        |story| story.harness.step(Event::Basalt(Reply::Block(Fetched::Unreachable))),
+        |story| {
+            story.harness.step(Event::Basalt(Reply::Block(Fetched::Failed(books::basalt::Failure::outage()))))
+        },
         |Story { harness, .. }| {
             harness.now.steady += DOWNLOAD_WAIT_FOR_BOOKS;
             harness.replica.flush(harness.now).unwrap()
