@@ -2,8 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use chain::testing::Kept;
-use chain::{Amended, Amendment, Chain, OpenError, RequestError, Rules};
+use chain::{Amended, Amendment, Chain, Lookup, OpenError, RequestError, Rules};
 use custody::snapshots;
 use primitives::{Height, Sats};
 use sim::{Cluster, HostId, Operators, Topology, Trial, Violation};
@@ -77,7 +76,7 @@ fn start_from(trial: &mut Trial, host: HostId, commitment: &Commitment) {
     trial.cluster.start(host);
     trial.cluster.call(host, |replica, _| replica.fetch_no_old_blocks());
     work_until(trial, |it| it.is_ready(host) && !it.replica(host).unwrap().signers().is_cold());
-    assert_eq!(chain(&trial.cluster, host).block_at(commitment.block.height).kept(), None);
+    assert!(matches!(chain(&trial.cluster, host).block_at(commitment.block.height), Lookup::NotKept));
 }
 
 fn start_all_signers_from(trial: &mut Trial, commitment: &Commitment) {
@@ -142,7 +141,7 @@ fn a_loaded_node_refuses_every_old_reference_and_takes_no_old_seal_for_a_rival()
         assert_eq!(loaded.ruled_out(request), Some(RequestError::ReferenceUsed));
     }
 
-    assert_eq!(loaded.header_at(Height(40)).kept(), None);
+    assert!(matches!(loaded.header_at(Height(40)), Lookup::NotKept));
     for number in 1..replayed.office_of(loaded.office().epoch()).unwrap().seal.0 + 1 {
         replayed.seal(primitives::SealNumber(number)).into_iter().for_each(|seal| _ = loaded.add_seal(seal));
     }
