@@ -143,7 +143,7 @@ impl DepositFeed {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.reported.len() * DEPOSIT_BYTES
+        self.reported.len().saturating_mul(DEPOSIT_BYTES)
     }
 }
 

@@ -40,7 +40,10 @@ pub(crate) fn void_election(replica: &Replica) -> Option<VoidElection> {
     let voter = |(&Member { key, weight }, &blocks): (&Member, &Weight)| Voter {
         key,
         weight,
-        elected_rate: elected_rate.saturating_mul(weight.0.into()) / u64::from(set.total_weight().0.max(1)),
+        elected_rate: elected_rate
+            .saturating_mul(weight.0.into())
+            .checked_div(set.total_weight().0.into())
+            .unwrap_or(0),
         rate: last.rate_of(blocks),
         keeps: chain.vote_of(key),
     };

@@ -1,5 +1,7 @@
 //! Turns every error into the API's one JSON format, wherever it arose.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use api::{Error, ErrorCode};
 use axum::Json;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
@@ -33,6 +35,21 @@ impl HttpError {
     pub(crate) fn advise(code: ErrorCode, message: impl ToString, what_to_do: &str) -> Self {
         Self(Error { what_to_do: what_to_do.into(), ..Error::new(code, message) })
     }
+}
+
+/// Runs a read, so that a mistake in it fails one call and not the node. The panic is logged like any other.
+///
+/// **The read must change nothing,** since whatever it left half done would go on being used.
+pub(crate) fn contain<T>(read: impl FnOnce() -> T) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(read)).map_err(|_| {
+        let what_to_do =
+            "Nothing has changed. Ask another node, and report this call to the node's operator.";
+        HttpError::advise(
+            ErrorCode::Other,
+            "a fault in this node's program kept it from answering",
+            what_to_do,
+        )
+    })
 }
 
 impl From<basalt_client::Error> for HttpError {
@@ -152,4 +169,15 @@ pub(crate) async fn into_json_error(response: Response) -> Response {
         (_, rejection) => (ErrorCode::Malformed, rejection.to_owned()),
     };
     HttpError::new(code, message).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_that_panics_fails_only_its_own_call() {
+        let refusal = contain(|| Vec::<u8>::new()[0]).unwrap_err();
+        assert_eq!(refusal.into_response().status(), StatusCode::INTERNAL_SERVER_ERROR);
+    }
 }

@@ -145,7 +145,7 @@ impl Index {
             && let Found(block) = chain.block_at(height.next())
         {
             height = height.next();
-            work += 1 + block.body.credits.len() + block.body.requests.len();
+            work = [work, 1, block.body.credits.len(), block.body.requests.len()].iter().sum();
             let charges = charges::of(&*self.store, &block, &chain.genesis().params);
             self.add_block(block, charges);
             HEIGHT.put(&*self.store, &LAYOUT, &height);

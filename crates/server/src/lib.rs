@@ -1,6 +1,9 @@
 //! The HTTP API and the dashboard. `view` turns the replica's state into the API's types, `routes` serves them, and the
 //! other modules authenticate and limit clients. All reach the running node through a [`Handle`].
 
+// Nearly every number here comes from a client, and release builds check for overflow.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
+
 mod app;
 mod bulletin;
 mod charges;

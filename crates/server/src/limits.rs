@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -95,7 +95,7 @@ impl ClientRateLimits {
 }
 
 fn limiter(per_second: NonZeroU32) -> RateLimiter {
-    RateLimiter::new(Duration::from_secs(1) / per_second.get())
+    RateLimiter::new(Duration::from_nanos(1_000_000_000 / NonZeroU64::from(per_second)))
 }
 
 impl ClientQuota {
@@ -115,13 +115,13 @@ impl ClientQuota {
                 format!("a batch holds at most {MAX_PAGE} items"),
             ));
         }
-        self.spend((items / per_call) as u32)
+        self.spend(items.checked_div(per_call).unwrap_or(items) as u32)
     }
 
     /// Waits until the client can afford this many items of a stream. It pays a page at a time, since it could never afford more.
     pub(crate) async fn pay_for(&self, items: usize) {
         for paid in (0..items).step_by(MAX_PAGE) {
-            while self.spend_on((items - paid).min(MAX_PAGE)).is_err() {
+            while self.spend_on(items.saturating_sub(paid).min(MAX_PAGE)).is_err() {
                 tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
             }
         }

@@ -73,20 +73,20 @@ async fn read(body: Body, connection: &Connection, charge: &mut Charge) -> Resul
     let stalled = |_| HttpError::new(ErrorCode::Busy, "the body took too long to arrive");
     while let Some(chunk) = timeout(timeouts::HTTP_CLIENT, arriving.next()).await.map_err(stalled)? {
         let chunk = chunk.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?;
-        length += chunk.len();
+        length = chunk.len().saturating_add(length);
         if length > MAX_BODY_BYTES {
             return Err(HttpError::new(ErrorCode::TooLarge, "the body is too large"));
         }
         // Without the copy, a chunk of one byte would keep hyper's whole buffer alive.
         chunks.push(chunk.to_vec());
-        charge.set(length + chunks.len() * CHUNK_OVERHEAD_BYTES);
+        charge.set(chunks.len().saturating_mul(CHUNK_OVERHEAD_BYTES).saturating_add(length));
         poll_fn(|context| connection.poll_room(context)).await;
     }
     // JSON starts with ASCII, unless it is a file with a byte order mark. Only such a body needs to be copied.
     if chunks.iter().flatten().next().is_some_and(|first| !first.is_ascii()) {
         let text = primitives::text::decode(&chunks.concat()).map(|text| text.as_bytes().to_vec());
         chunks = vec![text.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?];
-        charge.set(chunks[0].len());
+        charge.set(chunks.iter().map(Vec::len).sum());
     }
     Ok(Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>)))
 }

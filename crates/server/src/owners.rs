@@ -23,13 +23,14 @@ pub(crate) struct Found {
 }
 
 fn prefix(key: Key) -> [u8; 8] {
-    std::array::from_fn(|place| key.0[place])
+    let Key([a, b, c, d, e, f, g, h, ..]) = key;
+    [a, b, c, d, e, f, g, h]
 }
 
 impl Owners {
     /// The first withdrawal that a search from `seq` may read.
     pub(crate) fn first_read_for(seq: u64) -> u64 {
-        seq - seq % RUN
+        seq.saturating_sub(seq % RUN)
     }
 
     /// Up to `limit` from the beginning of a range of `saved` withdrawals. `read` gives the accounts of a range.
@@ -48,12 +49,13 @@ impl Owners {
         if runs.len() >= RUNS_KEPT && !runs.contains_key(&first) {
             runs.pop_first();
         }
-        let (run, end) = (runs.entry(first).or_default(), saved.end.min(first + RUN));
-        let unread = first + run.len() as u64..end;
+        let (run, end) = (runs.entry(first).or_default(), saved.end.min(first.saturating_add(RUN)));
+        let unread = first.saturating_add(run.len() as u64)..end;
         if !unread.is_empty() {
             run.extend(read(unread).into_iter().map(prefix));
         }
-        let mut seqs = (saved.start..end).filter(|seq| run.get((seq - first) as usize) == Some(&wanted));
+        let mut seqs =
+            (saved.start..end).filter(|seq| run.get(seq.saturating_sub(first) as usize) == Some(&wanted));
         Found { seqs: seqs.by_ref().take(limit).collect(), end: seqs.next().unwrap_or(end) }
     }
 }

@@ -35,10 +35,11 @@ pub(crate) fn page(
     let end = stream_position::end(queue.counts);
     position.rewind_after_reorg(end, view.status.basalt_height, |seq| queue.mined_payout(seq));
 
-    let (mut events, mut has_more, mut rows) = (Vec::new(), false, 0);
+    let (mut events, mut has_more, mut rows) = (Vec::new(), false, 0_usize);
     let mut read = |seqs: Range<u64>, event: fn(RequestStatus) -> Event| {
         let reached = if let Some(account) = account {
-            let accounts = |seqs| Vec::from_iter(view.accounts_of(seqs).inspect(|_| rows += 1));
+            let accounts =
+                |seqs| Vec::from_iter(view.accounts_of(seqs).inspect(|_| rows = rows.saturating_add(1)));
             let Found { seqs, end } = owners.find(account, seqs.clone(), LENGTH, accounts);
             let found = seqs.into_iter().flat_map(|seq| queue.withdrawals(Seq(seq), 1));
             let is_own = |it: &RequestStatus| it.withdrawal.as_ref().is_some_and(|it| it.account == account);
@@ -46,7 +47,7 @@ pub(crate) fn page(
             end
         } else {
             let found = queue.withdrawals(Seq(seqs.start), seqs.clone().take(LENGTH).count());
-            let end = seqs.start + found.len() as u64;
+            let end = seqs.start.saturating_add(found.len() as u64);
             events.extend(found.into_iter().map(event));
             end
         };
@@ -60,7 +61,7 @@ pub(crate) fn page(
     let confirmed =
         cursor.confirmed.zip(end.confirmed).map(|(next, end)| read(next..end.min(paid), Event::Confirmed));
     Ok(Page {
-        cost: events.len() + rows / ROWS_PER_ITEM,
+        cost: events.len().saturating_add(rows / ROWS_PER_ITEM),
         events,
         end: Cursor { saved, paid, confirmed },
         has_more,

@@ -222,6 +222,10 @@ impl Subscriber {
     }
 
     fn charge_for(&mut self, events: usize) {
-        self.charge.set(events * EVENT_BYTES + self.topics.deposits.as_ref().map_or(0, DepositFeed::bytes));
+        self.charge.set(
+            events
+                .saturating_mul(EVENT_BYTES)
+                .saturating_add(self.topics.deposits.as_ref().map_or(0, DepositFeed::bytes)),
+        );
     }
 }

@@ -23,12 +23,14 @@ impl Usage {
         let ticks: u64 = times.filter_map(|field| field.parse::<u64>().ok()).sum();
         Some(Self {
             peak_kib: peak.split_whitespace().next()?.parse().ok()?,
-            cpu: Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second().max(1)),
+            cpu: Duration::from_millis(
+                ticks.saturating_mul(1000).checked_div(rustix::param::clock_ticks_per_second())?,
+            ),
         })
     }
 
     /// Adds the usage of a later run of the same node.
     pub fn then(self, later: Self) -> Self {
-        Self { peak_kib: self.peak_kib.max(later.peak_kib), cpu: self.cpu + later.cpu }
+        Self { peak_kib: self.peak_kib.max(later.peak_kib), cpu: self.cpu.saturating_add(later.cpu) }
     }
 }

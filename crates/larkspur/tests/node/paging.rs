@@ -1,9 +1,9 @@
-//! A reorg between two pages of a list hides nothing.
+//! Paging through a list hides nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use api::{PageQuery, RequestsQuery};
-use chain::Request;
+use chain::{Action, Once, Request};
 use lab::cluster::NodeId;
 use lab::scenario::AccountId;
 use primitives::{Height, Sats};
@@ -52,4 +52,40 @@ async fn an_accounts_requests_are_all_listed_although_a_reorg_records_them_highe
         listed.extend(last.items.iter().map(|it| it.id));
     }
     assert_eq!(listed, BTreeSet::from_iter(ids));
+}
+
+#[tokio::test]
+async fn a_page_of_one_holds_both_waiting_requests_that_share_its_position() {
+    let mut network = Network::start().await;
+    let host = NodeId::Device(0);
+    network.cluster.kill(host).unwrap();
+    network.reconfigure(host, |config| config.api.as_mut().unwrap().index = true);
+    network.cluster.restart(host).unwrap();
+    let node = network.cluster.client(host).unwrap().clone();
+    let (account, genesis) =
+        (network.cluster.keyring().account(AccountId(0)), network.cluster.genesis().hash());
+
+    // Their limit holds them in the mempool, where 26 bits of an id give the position.
+    let held = |number: u32| {
+        let (script, amount) = (chain::testing::recipient(0), Sats(1_000));
+        let action = Action::Withdraw { script, amount, max_fee: Sats(1) };
+        let once = Once::Named { last_height: Height(2_000) };
+        Request::sign_as(genesis, &account, once, action, number.to_string().parse().unwrap())
+    };
+    let mut seen = BTreeMap::new();
+    let twins = (0..).map(held).find_map(|request| {
+        let position = u32::from_be_bytes(*request.id().0.first_chunk().unwrap()) % (1 << 26);
+        Some([seen.insert(position, request.clone())?, request])
+    });
+    let twins = twins.unwrap();
+    for twin in &twins {
+        eventually("it takes the request", async || node.submit(twin).await.ok()).await;
+    }
+
+    let page = PageQuery { from: None, limit: Some(1) };
+    let list = async || node.account_requests(account.key(), RequestsQuery::default(), page).await.ok();
+    // Until its index is complete, it does not look there.
+    eventually("it has its index", async || node.account_history(account.key(), page).await.ok()).await;
+    let listed = BTreeSet::from_iter(eventually("it lists them", list).await.items.iter().map(|it| it.id));
+    assert_eq!(listed, BTreeSet::from_iter(twins.iter().map(Request::id)));
 }

@@ -115,7 +115,12 @@ pub(super) async fn announce(
     let payments = tokio::task::spawn_blocking(move || payments_among(outputs, &vaults, asked)).await;
     let payments = payments.map_err(|_| crate::Stopped)?;
     // To wait for the quota would keep other clients' calls waiting, since only a few long answers are built at once.
-    quota.owe_for(payments.len().max(addresses_of(&payments).len() * ADDRESS_COST).saturating_sub(MAX_PAGE));
+    quota.owe_for(
+        payments
+            .len()
+            .max(addresses_of(&payments).len().saturating_mul(ADDRESS_COST))
+            .saturating_sub(MAX_PAGE),
+    );
     for batch in payments.chunks(MAX_PAGE) {
         track(&app, batch.to_vec()).await?;
     }

@@ -1,5 +1,7 @@
 //! What the OpenAPI document needs beyond the routes' own declarations, so that generators and validators can rely on it.
 
+#![allow(clippy::indexing_slicing, reason = "it runs once, at the start, on JSON that no client has written")]
+
 use api::{MAX_PAGE, SEEN_HEADER};
 use serde_json::{Map, Value, json};
 

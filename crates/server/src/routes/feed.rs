@@ -80,7 +80,8 @@ async fn read(app: &App, account: Key, query: FeedQuery) -> Result<FeedPage> {
 /// A list that the node has cut short of its limit has cost as much as the longest, however little it holds.
 fn size(page: &FeedPage, query: FeedQuery) -> usize {
     let of_list = |length, has_more| if has_more && length < query.length() { api::MAX_PAGE } else { length };
-    of_list(page.items.len(), page.more) + of_list(page.pending.len(), page.pending_next.is_some())
+    of_list(page.items.len(), page.more)
+        .saturating_add(of_list(page.pending.len(), page.pending_next.is_some()))
 }
 
 struct Subscriber {
@@ -124,7 +125,7 @@ impl Subscriber {
                     return Some(sse::Event::default().event("paused").json_data(error.0));
                 }
             };
-            self.charge.set((page.items.len() + page.pending.len()) * ITEM_BYTES);
+            self.charge.set(page.items.len().saturating_add(page.pending.len()).saturating_mul(ITEM_BYTES));
             drop(permit);
             self.quota.pay_for(size(&page, self.query)).await;
             (self.query.cursor, self.has_more) = (Some(page.cursor), page.more);

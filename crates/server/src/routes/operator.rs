@@ -109,7 +109,7 @@ async fn current_recovery(app: &App, most: Option<Sats>) -> Result<Recovery> {
         }
     };
     app.node.call(move |replica, _| accept(replica)).await?;
-    let give_up_at = Instant::now() + replica::ROLL_CALL_PATIENCE.into();
+    let began = Instant::now();
     loop {
         let recovery = app.attempt(Priority::Client, Needs::RECOVERY, move |replica, now, standing| {
             accept(replica);
@@ -117,7 +117,7 @@ async fn current_recovery(app: &App, most: Option<Sats>) -> Result<Recovery> {
         });
         match recovery.await?.if_current() {
             Ok(recovery) => return Ok(recovery),
-            Err(_) if Instant::now() < give_up_at => {
+            Err(_) if began.elapsed() < replica::ROLL_CALL_PATIENCE.into() => {
                 tokio::time::sleep(timeouts::RECOVERY_POLL_INTERVAL).await
             }
             Err(_) => {

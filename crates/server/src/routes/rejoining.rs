@@ -154,10 +154,12 @@ fn read_order(
 
 /// What has become of the last order, once a device that has just started has had a moment to reach its peers and Basalt.
 async fn look_around(app: &App) -> Result<Override> {
-    let give_up_at = Instant::now() + timeouts::LOOKING_AROUND;
+    let began = Instant::now();
     loop {
         let order = app.node.call(|replica, _| replica.signers().overriding()).await?;
-        if matches!(order, Override::None | Override::Refused(_)) || Instant::now() >= give_up_at {
+        if matches!(order, Override::None | Override::Refused(_))
+            || began.elapsed() >= timeouts::LOOKING_AROUND
+        {
             return Ok(order);
         }
         tokio::time::sleep(timeouts::RECOVERY_POLL_INTERVAL).await;

@@ -8,7 +8,7 @@ use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use replica::{Needs, Report, Unready};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::App;
 use crate::error::{HttpError, Result};
@@ -21,15 +21,16 @@ use crate::view::with_doubt_of_the_office;
 /// It answers even when it is not ready, and can wait for a new tip.
 #[utoipa::path(get, path = "/status", tag = "node", params(StatusQuery), responses((status = OK, body = Status)))]
 pub(super) async fn status(State(app): State<App>, Query(query): Query<StatusQuery>) -> Result<Json<Status>> {
-    let deadline = Instant::now()
-        + query.wait.map_or(timeouts::DEFAULT_LONG_POLL, Duration::from_millis).min(timeouts::MAX_LONG_POLL);
+    let began = Instant::now();
+    let wait =
+        query.wait.map_or(timeouts::DEFAULT_LONG_POLL, Duration::from_millis).min(timeouts::MAX_LONG_POLL);
     let mut reports = app.node.subscribe();
     while let Some(old) = query.after_tip
-        && Instant::now() < deadline
+        && began.elapsed() < wait
         && app.status().await?.tip.hash == old
     {
         let new_tip = async { while !matches!(reports.recv().await, Ok(Report::Tip { .. }) | Err(_)) {} };
-        _ = timeout_at(deadline, new_tip).await;
+        _ = timeout(wait.saturating_sub(began.elapsed()), new_tip).await;
     }
     app.current_status().await.map(with_doubt_of_the_office).map(Json)
 }

@@ -75,8 +75,8 @@ impl StreamPosition {
         };
         let Some(WithdrawalStatus { seq, payment, .. }) = request.withdrawal else { return };
         match event {
-            Event::Saved(_) => self.id.cursor.saved = seq.0 + 1,
-            Event::Confirmed(_) => self.id.cursor.confirmed = Some(seq.0 + 1),
+            Event::Saved(_) => self.id.cursor.saved = seq.next().0,
+            Event::Confirmed(_) => self.id.cursor.confirmed = Some(seq.next().0),
             _ => self.advance_past_payment(seq, payment.map(|it| tag(it.txid, it.basalt_height))),
         }
     }
@@ -87,7 +87,7 @@ impl StreamPosition {
     }
 
     fn advance_past_payment(&mut self, seq: Seq, tag: Option<u32>) {
-        self.id.cursor.paid = seq.0 + 1;
+        self.id.cursor.paid = seq.next().0;
         if let Some(tag) = tag
             && self.id.payouts.last().is_none_or(|last| last.tag != tag)
         {
@@ -125,10 +125,12 @@ impl StreamPosition {
     /// Completes the locator from this node's own branch, on which the position now lies.
     fn name_older_payouts(&mut self, mined: impl Fn(Seq) -> Option<PayoutRecord>) {
         let paid = self.id.cursor.paid.min(self.end.paid);
-        let mut next = self.id.payouts.first().map_or(paid, |it| it.seq.0).checked_sub(1);
+        let oldest = self.id.payouts.first().map_or(paid, |it| it.seq.0);
+        // A client can name its payouts in any order. The steps double only if every age is counted from above them.
+        let (top, mut next) = (paid.max(oldest), oldest.checked_sub(1));
         while let Some(PayoutRecord { txid, first, mined_at, .. }) = next.and_then(|seq| mined(Seq(seq))) {
             self.id.payouts.insert(0, ToldPayout { seq: first, tag: tag(txid, mined_at) });
-            let age = if self.id.payouts.len() < NEWEST { 0 } else { paid.saturating_sub(first.0) };
+            let age = if self.id.payouts.len() < NEWEST { 0 } else { top.saturating_sub(first.0) };
             next = first.0.checked_sub(1).map(|before| before.saturating_sub(age));
         }
         self.thin_out();
@@ -139,8 +141,8 @@ impl StreamPosition {
         let EventId { cursor, payouts } = &mut self.id;
         let age = |told: &ToldPayout| cursor.paid.saturating_sub(told.seq.0).max(1) as f64;
         while payouts.len() > NAMED {
-            let gaps = payouts.windows(3).map(|three| age(&three[0]) / age(&three[2]));
-            let gaps = (1..payouts.len() - NEWEST).zip(gaps);
+            let gaps = payouts.array_windows().map(|[older, _, newer]| age(older) / age(newer));
+            let gaps = (1..payouts.len().saturating_sub(NEWEST)).zip(gaps);
             let Some((closest, _)) = gaps.min_by(|a, b| a.1.total_cmp(&b.1)) else { return };
             payouts.remove(closest);
         }

@@ -170,3 +170,17 @@ fn an_id_with_any_parts_is_resumed_and_cut_to_size() {
     let id = FIRST.resume(&format!("12-12-12-{}.0{parts}", u64::MAX), &[]).id;
     assert_eq!((id.cursor, id.payouts.len()), (FIRST.end(), NAMED));
 }
+
+#[test]
+fn an_id_whose_payouts_are_out_of_order_makes_the_node_read_only_a_few() {
+    let long = Branch { payouts: 100_000, ..FIRST };
+    let (paid, reads) = (long.end().paid, std::cell::Cell::new(0));
+    let id = format!("{paid}-{paid}-{paid}-{}.0-0.{:x}-1.0", paid - 1, long.tag(0).unwrap());
+    let mined = |seq| {
+        reads.set(reads.get() + 1);
+        assert!(reads.get() < 100, "it reads every payout");
+        long.mined(seq)
+    };
+    let position = StreamPosition::resume(id.parse().unwrap(), long.end(), mined, Vec::new);
+    assert_eq!(position.id.cursor.paid, 3);
+}

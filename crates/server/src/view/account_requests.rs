@@ -49,8 +49,9 @@ impl View<'_> {
             Some(Err(_)) => Some(after),
             Some(Ok(index)) => {
                 let mut positions = index.positions(index::account_term(key), after);
-                let items =
-                    positions.by_ref().take(page.length() - requests.len()).filter_map(|it| index.item(it));
+                // Requests that share a position can overfill the page.
+                let room = page.length().saturating_sub(requests.len());
+                let items = positions.by_ref().take(room).filter_map(|it| index.item(it));
                 requests.extend(items.filter_map(|(_, item, _)| match item {
                     Item::Request(request) if request.account == key => Some(request),
                     _ => None,
@@ -73,8 +74,12 @@ impl View<'_> {
         let below = top.minus(BLOCKS_PER_PAGE).max(self.chain.sealed().height);
         let blocks = self.chain.blocks_down_from(top).take(top.since(below) as usize);
         let recorded = blocks.flat_map(|Block { header, body, .. }| {
-            let first = index::first_position(header.height) + body.credits.len() as u64;
-            body.requests.into_iter().enumerate().rev().map(move |(place, it)| (first + place as u64, it))
+            let first = index::first_position(header.height).saturating_add(body.credits.len() as u64);
+            body.requests
+                .into_iter()
+                .enumerate()
+                .rev()
+                .map(move |(place, it)| (first.saturating_add(place as u64), it))
         });
 
         let mut all = waiting

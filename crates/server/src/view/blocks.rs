@@ -22,7 +22,10 @@ impl Snapshot {
             return Err(self.chain.pruned_height().map_or(Unready::FetchingHistory, Unready::Pruned).into());
         }
         for block in self.chain.blocks_from(Height(start)).take(page.length()) {
-            entries += block.body.requests.len() + block.body.credits.len() + block.body.orphans.len();
+            entries =
+                [entries, block.body.requests.len(), block.body.credits.len(), block.body.orphans.len()]
+                    .iter()
+                    .sum();
             blocks.push(block);
             if entries >= MAX_PAGE_ENTRIES {
                 break;

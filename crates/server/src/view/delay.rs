@@ -227,7 +227,7 @@ impl View<'_> {
         let weight: Weight = set.members().iter().filter(|it| counts(&it.key)).map(|it| it.weight).sum();
         (weight < set.weight_needed(tier)).then(|| {
             let total: Weight = set.members().iter().map(|it| it.weight).sum();
-            let percent = u64::from(weight.0) * 100 / u64::from(total.0.max(1));
+            let percent = u64::from(weight.0).saturating_mul(100).checked_div(total.0.into()).unwrap_or(0);
             let needed = if tier == Tier::Emergency { "a third" } else { "50%" };
             let figures = format!("{percent}% of its weight {state} and needs over {needed}");
             (DelayCause::CommitteeBelowQuorum, name("committee"), figures)

@@ -115,7 +115,8 @@ impl View<'_> {
         }
         let seated = self.chain.offices().iter().rev().take_while(|office| office.epoch() > epoch).count();
         let waiting = usize::from(self.chain.voters().epoch() > self.chain.office().epoch());
-        let epochs = (FORWARDING_SETS - 1).saturating_sub(seated + waiting + SPARE_EPOCHS);
+        let epochs =
+            [seated, waiting, SPARE_EPOCHS].into_iter().fold(FORWARDING_SETS - 1, usize::saturating_sub);
         let lag = self.now.wall.since(self.genesis.start_of(self.chain.tip_header().slot));
         least_seconds_of(self.genesis, epochs as u64).saturating_sub(lag.0 / 1_000)
     }
@@ -140,7 +141,10 @@ fn least_seconds_of(genesis: &Genesis, epochs: u64) -> u64 {
         genesis.params.epoch_blocks.saturating_mul(genesis.params.block_seconds).saturating_mul(epochs);
     let normal = u128::from(Hashrate::NETWORK.0);
     let most = genesis.rigs.iter().map(|rig| u128::from(rig.ceiling.0)).sum::<u128>().max(normal);
-    (u128::from(usual) * normal / most) as u64 / u64::from(genesis.speed)
+    u128::from(usual)
+        .saturating_mul(normal)
+        .checked_div(most.saturating_mul(genesis.speed.into()))
+        .unwrap_or(0) as u64
 }
 
 #[cfg(test)]

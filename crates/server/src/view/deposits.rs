@@ -170,7 +170,7 @@ impl Deposits<'_> {
             DepositState::Unconfirmed { .. } | DepositState::Uncredited(_) => (None, None, None),
         };
         let blocks_to_go = match state {
-            State::Unconfirmed => Some(BURIED_DEPTH + u32::from(status.announcement.is_some())),
+            State::Unconfirmed => Some(BURIED_DEPTH.saturating_add(status.announcement.is_some().into())),
             State::Received => Some(BURIED_DEPTH),
             State::Confirming => Some(BURIED_DEPTH.saturating_sub(confirmations)),
             _ => None,
@@ -204,7 +204,7 @@ impl Deposits<'_> {
             max_fee: status.announcement.map(|it| it.deposit.max_fee),
             spent_by,
             reclaim_from,
-            expected_seconds: blocks_to_go.map(|it| self.seconds_to_credit(it + to_mature)),
+            expected_seconds: blocks_to_go.map(|it| self.seconds_to_credit(it.saturating_add(to_mature))),
             delay: mature_at.filter(|_| to_mature > 0).map(immature).or(delay),
             problem,
         }

@@ -98,9 +98,10 @@ impl View<'_> {
 /// Block arrivals on both chains are memoryless, so the time since the last block does not matter.
 pub(super) fn expected_seconds(genesis: &Genesis, depth: u64, ahead: u64) -> f64 {
     let params = &genesis.params;
-    let payments_per_block = (params.max_cluster_size.0 / TYPICAL_PAYMENT_VBYTES).max(1);
+    let payments_per_block = params.max_cluster_size.0 / TYPICAL_PAYMENT_VBYTES;
     let on_larkspur = SAVED_DEPTH.saturating_sub(depth) as f64 * params.block_seconds as f64;
-    let on_basalt = (1 + ahead / payments_per_block) as f64 * params.basalt_block_seconds as f64;
+    let on_basalt = (1.0 + ahead.checked_div(payments_per_block).unwrap_or(ahead) as f64)
+        * params.basalt_block_seconds as f64;
     (on_larkspur + on_basalt) / f64::from(genesis.speed)
 }
 

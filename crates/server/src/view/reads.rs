@@ -14,7 +14,7 @@ use super::final_answers::Final;
 use super::need::{BOTH_CHAINS, Need, Shown};
 use super::{Snapshot, View};
 use crate::app::Shared;
-use crate::error::{HttpError, Result};
+use crate::error::{HttpError, Result, contain};
 use crate::{bulletin, timeouts};
 
 impl Shared {
@@ -51,7 +51,7 @@ impl Shared {
         need: Need<P>,
         look: impl FnOnce(Shown<P, View>) -> T + Send + 'static,
     ) -> Result<T> {
-        self.run(need.needs, |replica, now| look(Shown::of(View::new(replica, now)))).await
+        self.run(need.needs, |replica, now| contain(|| look(Shown::of(View::new(replica, now))))).await?
     }
 
     /// Changes the replica, unless it is behind on Larkspur, where it might refuse for a reason that no longer holds.
@@ -97,7 +97,8 @@ impl Shared {
             let read = read.clone();
             async {
                 self.check_signer(Needs::BOTH_CHAINS)?;
-                let read = Read::of(Needs::BOTH_CHAINS, |replica, now| read(&View::new(replica, now)));
+                let read =
+                    Read::of(Needs::BOTH_CHAINS, |replica, now| contain(|| read(&View::new(replica, now)))?);
                 let (answer, permit) = self.node.read_with_permit(&self.uncharged_pages, read).await?;
                 Ok(answer.if_current()?.map(|page| (page, permit)))
             }
@@ -151,10 +152,10 @@ pub(crate) async fn or_else_soon<T>(
 
 /// Repeats a read of deposits for a moment, while its view says that it is not ready.
 async fn once_judged<T, F: Future<Output = Result<Result<T>>>>(read: impl Fn() -> F) -> Result<T> {
-    let give_up_at = Instant::now() + timeouts::JUDGING;
+    let began = Instant::now();
     loop {
         match read().await? {
-            Err(HttpError(it)) if it.code == ErrorCode::NotReady && Instant::now() < give_up_at => {}
+            Err(HttpError(it)) if it.code == ErrorCode::NotReady && began.elapsed() < timeouts::JUDGING => {}
             answer => return answer,
         }
         tokio::time::sleep(timeouts::JUDGING_POLL_INTERVAL).await;

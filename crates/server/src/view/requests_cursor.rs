@@ -26,7 +26,7 @@ const PLACE_BITS_IN_THE_MEMPOOL: u32 = 26;
 
 /// Two requests may share one.
 pub(super) fn waiting_position(RequestId([a, b, c, d, ..]): RequestId) -> u64 {
-    WAITING + low(u32::from_be_bytes([a, b, c, d]).into(), PLACE_BITS_IN_THE_MEMPOOL)
+    WAITING | low(u32::from_be_bytes([a, b, c, d]).into(), PLACE_BITS_IN_THE_MEMPOOL)
 }
 
 /// The cursor of the page that starts at `position`.
@@ -34,7 +34,7 @@ pub(super) fn encode(chain: &Chain, position: u64) -> u64 {
     let (zone, height, place) = match (position.checked_sub(WAITING), index::height_of(position)) {
         (Some(place), _) => (WAITING, chain.tip().height, place),
         (None, height) if height > chain.sealed().height => {
-            (0, height, position - index::first_position(height))
+            (0, height, position.saturating_sub(index::first_position(height)))
         }
         (None, _) => return position,
     };
@@ -52,8 +52,13 @@ pub(super) fn decode(chain: &Chain, cursor: u64) -> u64 {
     }
     let (zone, tip) = (cursor & WAITING, chain.tip().height);
     let bits = place_bits(zone);
-    let height = tip.minus(low(tip.0.wrapping_sub(cursor >> bits), HEIGHT_AND_PLACE_BITS - bits));
-    let position = low(cursor, bits) + if zone == WAITING { WAITING } else { index::first_position(height) };
+    let height =
+        tip.minus(low(tip.0.wrapping_sub(cursor >> bits), HEIGHT_AND_PLACE_BITS.saturating_sub(bits)));
+    let position = low(cursor, bits).saturating_add(if zone == WAITING {
+        WAITING
+    } else {
+        index::first_position(height)
+    });
     if low(cursor >> HEIGHT_AND_PLACE_BITS, HASH_BITS) == hash_at(chain, height) {
         position
     } else {
@@ -73,5 +78,5 @@ fn place_bits(zone: u64) -> u32 {
 }
 
 fn low(number: u64, bits: u32) -> u64 {
-    number & ((1 << bits) - 1)
+    number & !(u64::MAX << bits)
 }

@@ -69,7 +69,7 @@ impl View<'_> {
         let paid = queue.withdrawals(Seq(start), end.saturating_sub(start) as usize);
         Page {
             items: queue.with_times(paid.into_iter().rev().filter_map(withdrawal_entry).collect()),
-            next: (start > payout.first.0).then(|| start - 1),
+            next: start.checked_sub(1).filter(|_| start > payout.first.0),
         }
     }
 }

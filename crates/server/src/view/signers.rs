@@ -68,8 +68,9 @@ impl View<'_> {
         let closed = params.epoch_closed_by(tip);
         let (unenrolled, eligible) =
             self.chain.tally().into_iter().partition(|it| self.chain.lacks_enrolment(it.key));
-        let heaviest =
-            |all: Vec<Member>| all.iter().take(params.committee_size + RUNNERS_UP).map(candidate).collect();
+        let heaviest = |all: Vec<Member>| {
+            all.iter().take(params.committee_size.saturating_add(RUNNERS_UP)).map(candidate).collect()
+        };
         Election {
             election_rates: elections::of(self.chain),
             void: elections::void_election(self.replica),
@@ -218,7 +219,9 @@ fn explain(hindrance: Hindrance) -> api::Hindrance {
 /// Such as `3 paused, 1 no_basalt`.
 pub(super) fn tally(hindrances: impl Iterator<Item = Hindrance>) -> String {
     let mut counts = BTreeMap::<_, usize>::new();
-    hindrances.for_each(|it| *counts.entry(it).or_default() += 1);
+    hindrances.for_each(|it| {
+        _ = counts.entry(it).and_modify(|n: &mut usize| *n = n.saturating_add(1)).or_insert(1)
+    });
     Vec::from_iter(counts.into_iter().map(|(it, count)| format!("{count} {}", explain(it).cause))).join(", ")
 }
 

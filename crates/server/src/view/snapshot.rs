@@ -13,7 +13,7 @@ use super::queue::Queue;
 use super::{Snapshot, View};
 use crate::bulletin::with_signer;
 use crate::deposit_feed::Mark;
-use crate::error::Result;
+use crate::error::{Result, contain};
 use crate::handle::{Handle, Stopped};
 
 /// The alarm that only a node with keys can raise.
@@ -50,7 +50,7 @@ impl View<'_> {
 impl Snapshot {
     /// What `look` finds. A row that could not be read looks like a missing one, so nothing is given out after a failure.
     pub(crate) fn read<T>(&self, look: impl FnOnce(&Self) -> T) -> Result<T> {
-        let found = look(self);
+        let found = contain(|| look(self))?;
         self.chain.store().health().map_or(Err(Stopped.into()), |()| Ok(found))
     }
 
@@ -92,7 +92,7 @@ impl Snapshot {
     pub(crate) fn accounts_of(&self, seqs: Range<u64>) -> impl Iterator<Item = Key> {
         let is_pruned = |&seq: &u64| self.prunes() && self.chain.withdrawals(Seq(seq), 1).is_empty();
         let pruned = seqs.clone().take_while(is_pruned).count();
-        let kept = self.chain.withdrawals(Seq(seqs.start + pruned as u64), seqs.count() - pruned);
+        let kept = self.chain.withdrawals(Seq(seqs.start).plus(pruned as u64), seqs.skip(pruned).count());
         std::iter::repeat_n(Key([0; 32]), pruned).chain(kept.into_iter().map(|it| it.account))
     }
 
