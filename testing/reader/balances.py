@@ -118,7 +118,8 @@ def check(proof: Mapping[str, Any], genesis: Mapping[str, Any], trusted: str) ->
     """It raises `ValueError` if the proof shows nothing."""
     require(proof["version"] == 1, "the proof is of another version")
     start = genesis["basalt"]
-    relied_on = walk(proof["walk"], start, merkle_roots(proof["basalt_headers"], start["block"], trusted))
+    roots = merkle_roots(proof["basalt_headers"], start["block"], trusted)
+    relied_on = walk(proof["walk"], start, roots)
     headers = [Header.read(Reader(bytes.fromhex(text + NO_SIGNATURE))) for text in proof["headers"]]
     require(
         headers and [each.parent for each in headers[1:]] + [relied_on.hash] == [each.hash for each in headers],
@@ -128,6 +129,11 @@ def check(proof: Mapping[str, Any], genesis: Mapping[str, Any], trusted: str) ->
     snapshot = block.annex.snapshot() if block.intact and block.annex else None
     if snapshot is None:
         raise ValueError("the block commits to no snapshot")
+    hashes = [start["block"], *(hash256(bytes.fromhex(each))[::-1].hex() for each in proof["basalt_headers"][: len(roots)])]
+    require(
+        dict(enumerate(hashes, start["height"])).get(snapshot.basalt_height) == snapshot.basalt_block,
+        "the snapshot is of another Basalt",
+    )
     found = row(bytes.fromhex(proof["rows"]), snapshot.root, key_bytes(proof["account"]).hex())
     return Proven(found is not None, *(found or (0, 0)), snapshot.height)
 

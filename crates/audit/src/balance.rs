@@ -80,6 +80,10 @@ impl BalanceProof {
         let (_, passed) = mined.pass_all(&mut Walk::from_genesis(genesis), &self.walk)?;
         let carrier = header_below(passed.relies_on, &self.headers, &self.body.0)?;
         let snapshot = self.body.0.annex.as_ref().and_then(|it| it.snapshot()).ok_or(Unproven::NoSnapshot)?;
+        // An audit can judge no other snapshot, so both layers could sign a false one unseen.
+        if mined.hash_at(snapshot.basalt_height) != Some(snapshot.basalt_block) {
+            return Err(Unproven::SnapshotOffBasalt);
+        }
         let row = self.rows.0.check(snapshot.root, ACCOUNT_ROWS, &self.account.0).or(Err(Unproven::NoRow))?;
         let found = row.map(borsh::from_slice::<(Key, Account)>).transpose().or(Err(Unproven::NoRow))?;
         Ok(ProvenBalance {

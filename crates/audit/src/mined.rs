@@ -39,6 +39,9 @@ pub enum Unproven {
     /// No state follows from that block.
     #[error("its Larkspur block commits to no snapshot")]
     NoSnapshot,
+    /// A reorg has undone that block, or it never existed.
+    #[error("its snapshot was made at a Basalt block that is not among its headers")]
+    SnapshotOffBasalt,
     /// The rows are made up, or are other accounts'.
     #[error("its rows show neither that account in the snapshot nor its absence")]
     NoRow,
@@ -73,6 +76,14 @@ impl<'a> Mined<'a> {
     /// The height of the trusted block.
     pub(crate) fn tip(&self) -> BasaltHeight {
         self.start.plus(self.headers.len() as u32)
+    }
+
+    /// The hash of the block at `height`, from the one that genesis names up to the trusted one.
+    pub(crate) fn hash_at(&self, height: BasaltHeight) -> Option<BlockHash> {
+        match height.0.checked_sub(self.start.0)?.checked_sub(1) {
+            Some(place) => self.headers.get(place as usize).map(|it| it.0.block_hash()),
+            None => self.headers.first().map(|it| it.0.prev_blockhash),
+        }
     }
 
     /// Moves `walk` on by `step`, if that was mined and is genuine.

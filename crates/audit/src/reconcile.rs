@@ -76,6 +76,8 @@ pub struct Report {
     pub stuck: Sats,
     /// The snapshots that blocks commit to and that hold the true state. Those of Basalt blocks that a reorg has undone do not count.
     pub snapshots: u64,
+    /// The blocks at which those others stand. If Basalt has had no reorg of six blocks or more, both layers have signed a false one.
+    pub unjudged_snapshots: Vec<BlockId>,
     /// The elections that were void, and so seated none of their winners.
     pub void_elections: Vec<Epoch>,
     /// The elections that have closed since that of the set in office, if the first of them should long have been seated.
@@ -171,6 +173,7 @@ impl Replayed {
             reserve: balance.reserve.saturating_sub(stuck),
             stuck,
             snapshots: self.remarks.snapshots.confirmed,
+            unjudged_snapshots: self.remarks.snapshots.unjudged.clone(),
             void_elections: self.chain.turnouts().filter(|it| it.is_void()).map(|it| it.epoch).collect(),
             unseated_elections: self
                 .chain

@@ -29,7 +29,9 @@ pub(crate) struct Commitments {
     /// The block of the newest snapshot that was true, and how many were.
     newest: Option<BlockId>,
     pub(crate) confirmed: u64,
-    /// The block of the first that was not, and whether that is certain.
+    /// The blocks of those that name a Basalt block which is not on the best chain. Nothing can be said of them.
+    pub(crate) unjudged: Vec<BlockId>,
+    /// The block of the first that was false, and whether that is certain.
     wrong: Option<(BlockId, bool)>,
 }
 
@@ -52,9 +54,11 @@ impl Commitments {
     }
 
     fn compare(&mut self, signed: Commitment, store: &dyn Store) {
-        // After a reorg of its Basalt block, no new node takes it.
+        // After a reorg of its Basalt block, no new node takes it, and no proof of a balance counts.
         let made = MADE.get(store, &signed.block.height);
-        let Some(made) = made.filter(|it| it.commitment.basalt_block == signed.basalt_block) else { return };
+        let Some(made) = made.filter(|it| it.commitment.basalt_block == signed.basalt_block) else {
+            return self.unjudged.push(signed.block);
+        };
         if made.commitment != signed {
             self.wrong = self.wrong.filter(|it| it.1).or(Some((signed.block, made.is_sealed)));
         } else if self.newest < Some(signed.block) {

@@ -55,6 +55,12 @@ impl<'a> CheckedChain<'a> {
         self.reach(height).await
     }
 
+    /// The height and the hash of the server's tip. A bare height is only the server's word, so count confirmations up to this.
+    pub async fn tip(&mut self) -> Result<(BasaltHeight, BlockHash), Error> {
+        let height = self.client.height().await?;
+        Ok((height, self.hash_at(height).await?))
+    }
+
     /// The block at `height`, with its witnesses.
     pub async fn block_at(&mut self, height: BasaltHeight) -> Result<Block, Error> {
         let block = blocks::whole(self.client.rpc(), self.reach(height).await?).await?;

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use anyhow::Context;
 use api::{AccountProof, ClientError};
 use audit::{BALANCE_PROOF_VERSION, BalanceProof, Borsh, Mined, ProvenBalance};
-use basalt_client::CheckedChain;
 use bitcoin::BlockHash;
 use books::step::{Raw, Step};
 use books::walk::Walk;
@@ -14,7 +13,7 @@ use primitives::{Bech32Key, Height, Key, Sats};
 use serde_json::json;
 
 use super::pages::Pages;
-use super::receipt::{proves_nothing, read};
+use super::receipt::{checked_chain, proves_nothing, read};
 use super::walk::Walker;
 use super::{Wallet, files, names, with_retries};
 use crate::amount::Amount;
@@ -88,10 +87,9 @@ impl Wallet {
     pub(super) async fn prove_balance(&self, ProveArgs { account, out }: ProveArgs) -> anyhow::Result<()> {
         files::refuse_to_replace(&out)?;
         let key = account.map_or_else(|| self.owner(), |it| Ok(it.0))?;
-        let genesis = match self.trusted_genesis().await? {
-            Some(genesis) => genesis,
-            None => with_retries(async || self.node.genesis().await).await?,
-        };
+        let advice = "Give it with --genesis. Get it from a source that you trust, since a node could prove any balance from a false one.";
+        let missing = || advise("proving a balance takes the network's genesis file", advice);
+        let genesis = self.known_genesis().await?.ok_or_else(missing)?;
         let given = with_retries(async || self.node.even_if_behind().account_proof(key).await).await?;
         let (proof, proven) = self.prove(&genesis, key, given).await.map_err(with_advice)?;
         files::write_new(&out, &proof)?;
@@ -123,15 +121,14 @@ impl Wallet {
             (given.rows.decode().map_err(unreadable)?, given.body.decode().map_err(unreadable)?);
         let goal = headers.last().ok_or_else(|| Disproved("it has no header".into()))?.0.height;
 
-        let (basalt, start, work) =
-            (self.own_basalt().await?, genesis.basalt, genesis.extensions.basalt_proof());
+        let basalt = self.own_basalt().await?;
         let tip = basalt.height().await?;
         if tip < given.buried {
             let problem =
                 format!("your Basalt server has not reached {}, on which the proof rests", given.buried);
             return Err(api::Error { retryable: true, ..advise(problem, "Let it catch up.") }.into());
         }
-        let mut chain = CheckedChain::new(&basalt, start.height, start.block, work).await?;
+        let mut chain = checked_chain(genesis, &basalt).await?;
         let basalt_headers = Vec::from_iter(chain.extend_to(tip).await?.into_iter().map(Raw));
         let trusted = chain.hash_at(tip).await?;
 

@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use api::{MAX_PAGE, PageQuery, State};
+use api::{MAX_PAGE, PageQuery, RequestStatus, State};
 use audit::{Borsh, Proven, RECEIPT_VERSION, Receipt, Unproven};
+use basalt_client::CheckedChain;
 use bitcoin::BlockHash;
 use books::step::Raw;
 use chain::{Body, Genesis, Header, Reference};
@@ -54,21 +55,9 @@ impl Wallet {
         files::refuse_to_replace(&out)?;
         let name = match id {
             Some(name) => name,
-            None => Name::Id(self.payment_with(&reference.unwrap_or_default()).await?),
+            None => Name::Id(self.payment_with(&reference.clone().unwrap_or_default()).await?),
         };
-        let (status, node) = match self.look(name, None).await {
-            Ok(status) => (status, self.node.clone()),
-            Err(refusal) => {
-                // A receipt is checked against the user's own Basalt server, so a node that may be behind cannot make a false one.
-                let node = self.node.even_if_behind();
-                let found = match name {
-                    Name::Id(id) => node.request(id).await,
-                    Name::Seq(seq) => node.withdrawal(seq).await,
-                };
-                let paid = found.ok().flatten().filter(|it| it.state == State::Paid).ok_or(refusal)?;
-                (own_if_numbered(paid, name, self.account()?)?, node)
-            }
-        };
+        let (status, node) = self.look_even_if_behind(name).await?;
         let payment = status.withdrawal.as_ref().and_then(|it| it.payment);
         let (Some(height), Some(paid_at)) = (status.height, payment.and_then(|it| it.basalt_height)) else {
             let problem = format!(
@@ -81,7 +70,8 @@ impl Wallet {
             )
             .into());
         };
-        let genesis = match self.trusted_genesis().await? {
+        // The node's own copy will do for want of another. A request is signed for one genesis, and a false one cannot fake an output.
+        let genesis = match self.known_genesis().await? {
             Some(genesis) => genesis,
             None => with_retries(async || self.node.genesis().await).await?,
         };
@@ -107,8 +97,8 @@ impl Wallet {
         walk.truncate(payout + 1);
         let (body, headers) =
             self.blocks_between(height, walk[payout].relies_on().unwrap_or_default()).await?;
-        let basalt_headers = basalt.headers(genesis.basalt.height.plus(1).0..=tip.0).await?;
-        let trusted = basalt.block_hash(tip).await?;
+        let mut chain = checked_chain(&genesis, &basalt).await?;
+        let (basalt_headers, trusted) = (chain.extend_to(tip).await?, chain.hash_at(tip).await?);
         let receipt = Receipt {
             version: RECEIPT_VERSION,
             genesis: genesis.hash(),
@@ -120,8 +110,41 @@ impl Wallet {
             basalt_headers: basalt_headers.into_iter().map(Raw).collect(),
         };
         let proven = receipt.check(&genesis, trusted).map_err(disagreement)?;
+        ensure!(self.is_asked_for(&proven, name, reference)?, disagreement("it is that of another payment"));
         files::write_new(&out, &receipt)?;
         self.show_proven(&proven, ("wrote", out.display().to_string()))
+    }
+
+    /// The request, and the client that has shown it. A receipt is checked against the user's own Basalt server, so a node that may be
+    /// behind cannot make a false one.
+    async fn look_even_if_behind(&self, name: Name) -> anyhow::Result<(RequestStatus, api::Client)> {
+        let refusal = match self.look(name, None).await {
+            Ok(status) => return Ok((status, self.node.clone())),
+            Err(refusal) => refusal,
+        };
+        let node = self.node.even_if_behind();
+        let found = match name {
+            Name::Id(id) => node.request(id).await,
+            Name::Seq(seq) => node.withdrawal(seq).await,
+        };
+        let paid = found.ok().flatten().filter(|it| it.state == State::Paid).ok_or(refusal)?;
+        Ok((own_if_numbered(paid, name, self.account()?)?, node))
+    }
+
+    /// The node has said which request to prove, so a true receipt can still be a stranger's.
+    fn is_asked_for(
+        &self,
+        proven: &Proven,
+        name: Name,
+        reference: Option<Reference>,
+    ) -> anyhow::Result<bool> {
+        Ok(match (name, reference) {
+            (_, Some(reference)) => proven.reference == reference && proven.account == self.owner()?,
+            (Name::Id(id), None) => proven.id == id,
+            (Name::Seq(seq), None) => {
+                proven.seq == seq && self.account()?.is_none_or(|it| it == proven.account)
+            }
+        })
     }
 
     /// A node can name a saved payment even while it cannot show the account.
@@ -170,7 +193,7 @@ impl Wallet {
         read_genesis(self.genesis.as_ref().ok_or_else(missing)?)
     }
 
-    /// The block that the user has `given`, or else the one at `height` on the user's Basalt server, with that server's tip.
+    /// The block that the user has `given`, or else the one at `height` on the user's Basalt server, with that server's checked tip.
     pub(super) async fn trusted_block(
         &self,
         genesis: &Genesis,
@@ -179,10 +202,8 @@ impl Wallet {
     ) -> Result<(BlockHash, Option<BasaltHeight>), api::Error> {
         let ask_the_server = async {
             let basalt = self.connect_to_basalt().await?;
-            let (start, proof) = (genesis.basalt, genesis.extensions.basalt_proof());
-            let mut chain =
-                basalt_client::CheckedChain::new(&basalt, start.height, start.block, proof).await?;
-            Ok::<_, basalt_client::Error>((chain.hash_at(height).await?, Some(basalt.height().await?)))
+            let mut chain = checked_chain(genesis, &basalt).await?;
+            Ok::<_, basalt_client::Error>((chain.hash_at(height).await?, Some(chain.tip().await?.0)))
         };
         match given {
             Some(block) => Ok((block, None)),
@@ -206,6 +227,15 @@ impl Wallet {
         json["address"] = json!(address);
         self.output.show(&json, &rows)
     }
+}
+
+/// The server's chain from the block that genesis names.
+pub(super) async fn checked_chain<'a>(
+    genesis: &Genesis,
+    basalt: &'a basalt_client::Client,
+) -> Result<CheckedChain<'a>, basalt_client::Error> {
+    let start = genesis.basalt;
+    CheckedChain::new(basalt, start.height, start.block, genesis.extensions.basalt_proof()).await
 }
 
 fn look_up(height: BasaltHeight) -> String {

@@ -64,6 +64,23 @@ impl Wallet {
         Ok(Some(genesis))
     }
 
+    /// That file, or else the node's copy of the one with which this wallet has walked before. `None` if there is only the node's word.
+    pub(super) async fn known_genesis(&self) -> anyhow::Result<Option<Genesis>> {
+        if let Some(genesis) = self.trusted_genesis().await? {
+            return Ok(Some(genesis));
+        }
+        let file = self.key_file.with_added_extension("walk");
+        if !files::exists(&file)? {
+            return Ok(None);
+        }
+        let genesis = with_retries(async || self.node.genesis().await).await?;
+        if Checkpoint::read(&file, genesis.hash())?.is_none() {
+            let problem = format!("the node's genesis is not the one that {} names", file.display());
+            return Err(advise(problem, "Name another node with --node, or give --genesis.").into());
+        }
+        Ok(Some(genesis))
+    }
+
     /// Given `--genesis`, now or earlier, fails unless the user's own Basalt server shows `vault` as the address of a set that forwards deposits.
     pub(super) async fn check_vault(&self, vault: &Script) -> anyhow::Result<()> {
         let walk = self.walk.get_or_try_init(async || self.walk_to_the_tip().await);

@@ -4,8 +4,8 @@ use audit::{Finding, Replay, Report, VaultHistory};
 use basalt_headers::Tip;
 use books::basalt::BasaltBlock;
 use books::rescan::Rescan;
+use chain::BURIED_DEPTH;
 use chain::testing::Kept;
-use chain::{BURIED_DEPTH, Seal};
 use primitives::{BasaltHeight, Height, Millis};
 use store::{MemoryStore, SharedStore};
 
@@ -45,15 +45,17 @@ impl Cluster {
         let seals =
             Vec::from_iter(wanted.into_iter().filter_map(|(office, number)| chain.seal_of(office, number)));
 
-        let end = seals.iter().map(Seal::block).fold(history.relies_on(), Ord::max).height;
         let mut replay = Replay::open(self.genesis().clone(), memory.clone()).expect("genesis is sound");
+        let end = match replay.expect(seals, &history) {
+            Ok(end) => end,
+            Err(finding) => return Some(Err(history.theft().unwrap_or(finding))),
+        };
         let blocks: Vec<_> = (replay.height().next().0..=end.0)
             .map(|height| chain.block_at(Height(height)).at_hand())
             .collect::<Option<_>>()?;
         let precheck = replay.prechecker();
-        let replayed = replay.expect(seals).and_then(|()| {
-            blocks.into_iter().try_for_each(|it| replay.connect_block(precheck(it)?, &history, LONG_AFTER))
-        });
+        let replayed =
+            blocks.into_iter().try_for_each(|it| replay.connect_block(precheck(it)?, &history, LONG_AFTER));
         let verdict = replayed.and_then(|()| {
             let replayed = replay.finish(|_, _| ());
             replayed.reconcile(&history, &read_again(replayed.rescan_for(&history), &basalt)?)

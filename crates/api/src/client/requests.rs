@@ -31,17 +31,26 @@ impl Client {
 
     /// Where a request is, if the node knows it. One that it does not know may be waiting at another node.
     pub async fn request(&self, id: RequestId) -> Result<Option<RequestStatus>> {
-        optional(self.json(self.get(&format!("requests/{id}")).query(&self.behind)).await)
+        let found = optional(self.json(self.get(&format!("requests/{id}")).query(&self.behind)).await)?;
+        if_asked_for(found, |it| it.id == id)
     }
 
     /// Where up to [`MAX_PAGE`](crate::MAX_PAGE) requests are, in the order asked.
     pub async fn requests(&self, ids: Vec<RequestId>) -> Result<Vec<Option<RequestStatus>>> {
-        self.json(self.post("requests/lookup").json(&Lookup { ids, even_if_pruned: false })).await
+        self.look_up(Lookup { ids, even_if_pruned: false }).await
     }
 
     /// The same from a node that may prune. A request that it does not know may have been saved in a block that it has deleted.
     pub async fn recent_requests(&self, ids: Vec<RequestId>) -> Result<Vec<Option<RequestStatus>>> {
-        self.json(self.post("requests/lookup").json(&Lookup { ids, even_if_pruned: true })).await
+        self.look_up(Lookup { ids, even_if_pruned: true }).await
+    }
+
+    async fn look_up(&self, lookup: Lookup) -> Result<Vec<Option<RequestStatus>>> {
+        let found: Vec<_> = self.json(self.post("requests/lookup").json(&lookup)).await?;
+        if found.len() != lookup.ids.len() {
+            return Err(other_request());
+        }
+        found.into_iter().zip(lookup.ids).map(|(found, id)| if_asked_for(found, |it| it.id == id)).collect()
     }
 
     /// One of an account's requests as it was signed, if it is recorded or waits in this node's mempool.
@@ -51,7 +60,9 @@ impl Client {
 
     /// The withdrawal at one place in the queue, if the queue is that long.
     pub async fn withdrawal(&self, seq: Seq) -> Result<Option<RequestStatus>> {
-        optional(self.json(self.get(&format!("withdrawals/{}", seq.0)).query(&self.behind)).await)
+        let found =
+            optional(self.json(self.get(&format!("withdrawals/{}", seq.0)).query(&self.behind)).await)?;
+        if_asked_for(found, |it| it.withdrawal.as_ref().is_some_and(|it| it.seq == seq))
     }
 
     /// The queue, by `seq`.
@@ -135,4 +146,21 @@ fn optional<T>(result: Result<T>) -> Result<Option<T>> {
         Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// A caller would otherwise take another request's `paid` for its own.
+fn if_asked_for(
+    found: Option<RequestStatus>,
+    is_it: impl Fn(&RequestStatus) -> bool,
+) -> Result<Option<RequestStatus>> {
+    if found.as_ref().is_none_or(is_it) { Ok(found) } else { Err(other_request()) }
+}
+
+fn other_request() -> ClientError {
+    let error = crate::Error::new(
+        crate::ErrorCode::Other,
+        "the node has answered about other requests than it was asked",
+    );
+    crate::Error { what_to_do: "A cache in front of it may be at fault. Ask another node.".into(), ..error }
+        .into()
 }

@@ -10,11 +10,16 @@ use crate::{BALANCE_PROOF_VERSION, BalanceProof};
 impl Chains {
     /// Replaces Larkspur by three blocks, of which the second commits to a snapshot with this balance. The proof has no walk yet.
     fn commit_to(&mut self, balance: u64) -> BalanceProof {
+        self.commit_at(self.network.genesis.basalt.block, balance)
+    }
+
+    /// The same, for a snapshot that names this block as Basalt's first.
+    fn commit_at(&mut self, basalt_block: bitcoin::BlockHash, balance: u64) -> BalanceProof {
         let (key, shelf, genesis) = (account(0).key(), MemoryStore::shared().shelf(), &self.network.genesis);
         let mut writer = Writer::new(Some(&*shelf));
         writer.value(ACCOUNT_ROWS.part, &(key, Account { balance: Sats(balance), nonce: 4 })).unwrap();
         let (manifest, closing) = (writer.finish().unwrap(), self.larkspur[0].clone());
-        let (basalt_height, basalt_block) = (genesis.basalt.height, genesis.basalt.block);
+        let basalt_height = genesis.basalt.height;
         let commitment =
             snapshot::Commitment { block: closing.id(), basalt_height, basalt_block, root: manifest.root() };
         let rules = Genesis { version: CHAIN_VERSION, ..Genesis::clone(genesis) }.first_rules();
@@ -90,4 +95,13 @@ fn the_buyer_of_an_old_addresss_keys_cannot_prove_a_balance() {
     for walk in [&[&handover, &forged][..], &[&forged]] {
         assert!(matches!(chains.balance(&lie, walk), Err(Unproven::NotGenuine(..))));
     }
+}
+
+#[test]
+fn a_snapshot_that_no_audit_can_judge_proves_nothing_although_a_payout_relies_on_it() {
+    let mut chains = Chains::new();
+    let lie = chains.commit_at(bitcoin::hashes::Hash::hash(b"never mined"), 700);
+    let step = chains.mine(&chains.payout(&chains.founding, 1, 0..0), None);
+
+    assert_eq!(chains.balance(&lie, &[&step]), Err(Unproven::SnapshotOffBasalt));
 }

@@ -285,6 +285,24 @@ async fn an_audit_does_not_pass_at_a_node_that_repeats_its_old_seals_once_later_
 }
 
 #[tokio::test]
+async fn a_node_whose_list_of_seals_never_ends_leaves_an_audit_undecided() {
+    let network = in_its_first_epoch().await;
+    let node = network.client("device-1");
+    let seal =
+        until("it has a seal", async || node.raw_seals(Default::default()).await.ok()?.items.pop()).await;
+    let repeat = move |path: &str, _, answer: &mut Value| {
+        if path.starts_with("/v1/seals") {
+            *answer = json!({"items": [api::Encoded::of(&seal)], "next": 1});
+        }
+    };
+
+    let (code, text) =
+        verdict_at(&network, &proxy::start(network.operator_url("device-1"), repeat).await).await;
+
+    assert!(code == UNDECIDED && text.contains("more seals than"), "{text}");
+}
+
+#[tokio::test]
 async fn a_node_that_withholds_sealed_blocks_or_names_false_committees_leaves_an_audit_undecided() {
     let network = in_its_first_epoch().await;
     network.until("device-1", "it has a seal", |it| it.sealed.height.0 > 0).await;

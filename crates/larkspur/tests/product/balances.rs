@@ -52,6 +52,7 @@ async fn a_balance_is_proved_from_genesis_and_one_block_and_no_node_can_prove_an
     assert_eq!([&honest["balance"], &honest["exists"]], [&json!(BALANCE), &json!(true)]);
 
     a_lying_node_gets_no_false_balance_proved(&network).await;
+    nothing_is_proved_from_a_genesis_that_the_node_has_chosen(&network).await;
 
     // Neither the node nor the wallet can now replay or walk from genesis.
     network.basalt().play(Condition::PrunedBelow(1)).await.unwrap();
@@ -62,13 +63,31 @@ async fn a_balance_is_proved_from_genesis_and_one_block_and_no_node_can_prove_an
     assert!(network.read(&format!("{JOINER}.log")).contains("joined by snapshot"));
     let stranger = Bech32Key(SecretKey::from_seed(b"stranger").key());
     for order in ["--out own.json".into(), format!("{stranger} --out absent.json")] {
-        let order = format!("prove-balance {order} --node {}", network.url(JOINER));
+        let order = format!("prove-balance {order} --genesis genesis.json --node {}", network.url(JOINER));
         until("the joined node gives a proof", async || wallet(&network, &order).await.ok()).await;
     }
 
     NODES.into_iter().for_each(|node| network.kill(node));
     both_checkers_agree(&network, "own.json", Some(BALANCE)).await;
     both_checkers_agree(&network, "absent.json", None).await;
+}
+
+async fn nothing_is_proved_from_a_genesis_that_the_node_has_chosen(network: &Network) {
+    let refusal = wallet(network, "prove-balance --out unchecked.json").await.unwrap_err();
+    assert!(refusal.what_to_do.contains("--genesis"), "{refusal}");
+
+    until("it has walked", async || wallet(network, "deposit --genesis genesis.json").await.ok()).await;
+    let rename = |path: &str, _, answer: &mut Value| {
+        if path.starts_with("/v1/genesis") {
+            answer["name"] = json!("another");
+        }
+    };
+    let liar = proxy::start(network.operator_url("device-1"), rename).await;
+    let refusal =
+        wallet(network, &format!("prove-balance --out false.json --node {liar}")).await.unwrap_err();
+    assert!(refusal.message.contains("the node's genesis is not"), "{refusal}");
+    until("the kept hash will do", async || wallet(network, "prove-balance --out kept.json").await.ok())
+        .await;
 }
 
 async fn a_lying_node_gets_no_false_balance_proved(network: &Network) {
@@ -173,6 +192,7 @@ async fn a_network_without_a_snapshot_shows_the_balance_and_says_that_nothing_is
 
     assert_eq!([&shown["latest"]["balance"], &shown["proved"]], [&json!(BALANCE), &Value::Null]);
     assert!(shown["unproved_because"].as_str().unwrap().contains("snapshot"), "{shown}");
-    let refusal = wallet(&network, "prove-balance --out proof.json").await.unwrap_err();
+    let refusal =
+        wallet(&network, "prove-balance --genesis genesis.json --out proof.json").await.unwrap_err();
     assert_eq!(refusal.code, api::ErrorCode::NotFound);
 }

@@ -3,8 +3,10 @@
 use api::SyncState;
 use basalt::server::{Config, Server};
 use basalt_client::PerServer;
+use serde_json::Value;
 
 use crate::network::{Network, RECIPIENT};
+use crate::proxy;
 
 const UNSIGNED: &str = "is not signed by the block key";
 
@@ -65,4 +67,30 @@ async fn the_audit_the_walk_and_a_receipt_take_no_forged_block() {
         let (passed, said) = network.output(network.command(&command)).await;
         assert!(!passed && said.contains(UNSIGNED), "{command:?}: {said}");
     }
+}
+
+#[tokio::test]
+async fn a_receipt_gains_no_confirmations_from_a_height_that_the_server_only_claims() {
+    let network = Network::running().await;
+    let paid =
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1", "--wait"]).await;
+    network
+        .run(&["wallet", "receipt", paid.unwrap()["id"].as_str().unwrap(), "--out", "r.json"])
+        .await
+        .unwrap();
+    let confirmations = async |invented: u64| {
+        let boast = move |_: &str, _, answer: &mut Value| {
+            for one in answer.as_array_mut().into_iter().flatten() {
+                if let Some(height) = one["result"].as_u64() {
+                    one["result"] = (height + invented).into();
+                }
+            }
+        };
+        let server = proxy::start(format!("http://{}", network.basalt().address()), boast).await;
+        let command = ["wallet", "check-receipt", "r.json", "--genesis", "genesis.json", "--basalt", &server];
+        network.run(&command).await.map(|it| it["confirmations"].as_u64().unwrap())
+    };
+
+    assert!(confirmations(0).await.unwrap() >= 1);
+    confirmations(1_000_000).await.unwrap_err();
 }

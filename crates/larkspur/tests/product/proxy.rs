@@ -1,4 +1,4 @@
-//! A node's API with some of its answers replaced.
+//! A node's API, or Basalt's, with some of its answers replaced.
 
 use api::{SEEN_HEADER, Seen};
 use serde_json::Value;
@@ -50,15 +50,15 @@ pub(crate) async fn start_lossy(
                 .filter(|_| loss != Loss::Heights)
                 .map(|it| it.to_str().unwrap());
             let shown = shown.map(|it| format!("{SEEN_HEADER}: {it}\r\n")).unwrap_or_default();
-            let mut body = serde_json::from_str(&answer.text().await.unwrap()).unwrap();
-            if status == 200 {
+            let mut bytes = answer.bytes().await.unwrap().to_vec();
+            if let (200, Ok(mut body)) = (status, serde_json::from_slice(&bytes)) {
                 alter(&path, seen, &mut body);
-                status = serde_json::from_value(body.clone())
-                    .map_or(status, |it: api::Error| it.code.http_status());
+                bytes = body.to_string().into();
+                status = serde_json::from_value(body).map_or(status, |it: api::Error| it.code.http_status());
             }
-            let answer = format!("HTTP/1.1 {status} \r\n{shown}connection: close\r\n\r\n{body}");
+            let head = format!("HTTP/1.1 {status} \r\n{shown}connection: close\r\n\r\n");
             // The client may have given up.
-            _ = client.write_all(answer.as_bytes()).await;
+            _ = client.write_all(&[head.into_bytes(), bytes].concat()).await;
         }
     });
     url

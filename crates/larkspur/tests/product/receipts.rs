@@ -49,6 +49,47 @@ async fn a_receipt_proves_a_payment_with_genesis_and_one_block_while_no_node_run
     assert!(too_early.message.contains("proves nothing"), "{too_early}");
 }
 
+#[tokio::test]
+async fn a_node_cannot_pass_off_another_payments_receipt_or_state() {
+    let network = Network::running().await;
+    let order = |more: &str| format!("withdraw 50000sat {RECIPIENT} --reference {more}");
+    let paid = wallet(&network, &order("paid --wait")).await.unwrap();
+    let held = wallet(&network, &order("held --max-fee 1sat")).await.unwrap();
+    let id = held["id"].as_str().unwrap();
+
+    for is_renamed in [false, true] {
+        let (path_of_held, mut lie) = (format!("/v1/requests/{id}"), paid.clone());
+        if is_renamed {
+            lie["id"] = json!(id);
+        }
+        let swap = move |path: &str, _, answer: &mut Value| {
+            if path.starts_with(&path_of_held) {
+                *answer = lie.clone();
+            }
+        };
+        let liar = proxy::start(network.operator_url("device-1"), swap).await;
+        for name in ["--reference held", id] {
+            let written = wallet(&network, &format!("receipt {name} --out r.json --node {liar}")).await;
+            assert!(written.is_err() && !network.path("r.json").exists(), "{name}: {written:?}");
+        }
+        if !is_renamed {
+            wallet(&network, &format!("status {id} --node {liar}")).await.unwrap_err();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_reclaim_reads_the_genesis_that_it_is_given() {
+    let network = Network::running().await;
+    let mut other: Value = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    other["name"] = json!("another");
+    network.write("other.json", &other.to_string());
+
+    let refusal = wallet(&network, &format!("reclaim {RECIPIENT} --scan --genesis other.json")).await;
+
+    assert!(refusal.unwrap_err().message.contains("on another network than other.json"));
+}
+
 /// Passes off the vault of a thief as the signers'.
 fn steal(path: &str, answer: &mut Value) {
     let (internal_key, merkle_root) = (SecretKey::from_seed(b"thief").key(), [7; 32]);

@@ -67,7 +67,10 @@ impl Wallet {
             }
             return self.noted_leads(account, args);
         }
-        let genesis = self.node.genesis().await?;
+        let genesis = match self.trusted_genesis().await? {
+            Some(genesis) => genesis,
+            None => self.node.genesis().await?,
+        };
         check_network(&genesis, basalt).await?;
         self.leads_from_node(account, &genesis, args).await
     }

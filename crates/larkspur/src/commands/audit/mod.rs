@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use api::{Client, Committee};
 use audit::{Finding, Freshness, Replay, Report, SignerLog, VaultHistory};
-use chain::{Genesis, Seal};
+use chain::Genesis;
 use store::SharedStore;
 use vault::Vault;
 
@@ -176,13 +176,12 @@ async fn compare(
     let words = if history.theft().is_none() { sources.await_seal(genesis, history).await? } else { None };
     // Both chains grow meanwhile. Each thing is fetched after those that it must account for.
     let claimed = with_retries(|| sources.node.working_committees()).await?;
-    let seals = sources.seals().await?;
+    let mut replay = Replay::open(genesis.clone(), store.clone())?;
+    let seals = sources.seals(genesis, replay.seatings()).await?;
     let mut later = history.clone();
     sources.read_basalt(&mut later, store).await?;
 
-    let end = seals.iter().map(Seal::block).fold(history.relies_on(), Ord::max).height;
-    let mut replay = Replay::open(genesis.clone(), store.clone())?;
-    replay.expect(seals)?;
+    let end = replay.expect(seals, history)?;
     sources.read_larkspur(&mut replay, end, &later, store).await?;
     let replay = replay.finish(|done, all| {
         sources.progress.show(format!("deriving the vault's addresses: {done} of {all}"))

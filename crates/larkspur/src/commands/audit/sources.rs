@@ -212,13 +212,28 @@ impl Sources {
         Ok(None)
     }
 
-    pub(super) async fn seals(&self) -> anyhow::Result<Vec<Seal>> {
+    /// The seatings and the newest seal. A node that has joined and prunes lacks the first seatings, so it is asked only for those
+    /// after the ones that are `checked`.
+    pub(super) async fn seals(&self, genesis: &Genesis, checked: usize) -> anyhow::Result<Vec<Seal>> {
+        match self.seals_from(genesis, 0).await {
+            Err(error) if error.downcast_ref().and_then(ClientError::code) == Some(ErrorCode::Pruned) => {
+                self.seals_from(genesis, checked as u64).await
+            }
+            all => all,
+        }
+    }
+
+    async fn seals_from(&self, genesis: &Genesis, first: u64) -> anyhow::Result<Vec<Seal>> {
         let mut seals = Vec::new();
         loop {
-            let page =
-                with_retries(|| self.node.working_seals(PageQuery::starting_at(seals.len() as u64))).await?;
+            let query = PageQuery::starting_at(first + seals.len() as u64);
+            let page = with_retries(|| self.node.working_seals(query)).await?;
             let is_last = page.next.is_none() || page.items.is_empty();
             seals.extend(page.items);
+            // A slot has one block at most, and an election one seating. The newest seal comes on top.
+            let now = genesis.slot_at(SystemTime::now().duration_since(UNIX_EPOCH)?.into());
+            let elections = genesis.params.epoch_closed_by(Height(now.0)).next();
+            anyhow::ensure!(seals.len() as u64 <= elections.next().0.into(), Finding::TooManySeals);
             if is_last {
                 return Ok(seals);
             }
@@ -295,8 +310,8 @@ pub(super) fn blame_basalt(error: basalt_client::Error) -> api::Error {
     advise(error, "Run the audit again once that server is well, or name another with --basalt.")
 }
 
-/// Retries a call that is rate limited, since a long history takes more pages than a public node serves in a second. It also gives a node
-/// that is not ready some time.
+/// Retries a call that is rate limited, since a long history takes more pages than a public node serves in a second, or that finds
+/// the node not ready. It gives up in the end, so that a node cannot hold back a verdict.
 pub(super) async fn with_retries<T, F: Future<Output = Result<T, ClientError>>>(
     call: impl Fn() -> F,
 ) -> Result<T, ClientError> {
@@ -304,8 +319,7 @@ pub(super) async fn with_retries<T, F: Future<Output = Result<T, ClientError>>>(
     loop {
         let answer = call().await;
         match answer.as_ref().err().and_then(ClientError::code) {
-            Some(ErrorCode::RateLimited) => {}
-            Some(ErrorCode::NotReady) if began.elapsed() < UNREADY_PATIENCE => {}
+            Some(ErrorCode::RateLimited | ErrorCode::NotReady) if began.elapsed() < UNREADY_PATIENCE => {}
             _ => return answer,
         }
         tokio::time::sleep(Duration::from_secs(1)).await;

@@ -62,6 +62,12 @@ fn warnings(report: &Report, vaults: &[Vault]) -> Vec<String> {
         );
         warnings.push(warning);
     }
+    if let Some(first) = report.unjudged_snapshots.first() {
+        let count = report.unjudged_snapshots.len();
+        warnings.push(format!(
+            "{count} snapshots, from that of {first} on, name a block that Basalt does not show, and were not checked. Only a Basalt reorg of six or more blocks explains that."
+        ));
+    }
     if report.undone_credits > 0 {
         let warning = format!(
             "Larkspur has undone {} credits, which only a Basalt reorg of six or more blocks explains. Of those, {} was never deposited again, and the reserve has covered it.",
