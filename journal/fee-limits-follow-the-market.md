@@ -20,3 +20,11 @@ Only the last was built. The fees follow from the formula, for a market of 195 s
 
 Twice the market lets 12,000 withdrawals into the queue. The price of the choice is that a stranger's backlog of that size holds up a default withdrawal, until payouts have shortened it.
 Whoever is in a hurry names a limit.
+
+## What a rerun offers
+
+With a bounded default, a rerun that simply followed the market could no longer run away. We still cap it by the earlier signature, for two reasons.
+A limit that the owner chose once should not be raised because a later command left the flag out. And a retry loop would otherwise ratchet every held row up to the peak of a spike.
+
+We considered noting in the outbox whether a limit was chosen or was the default, so that only the first kind would bind. Another machine cannot know that, and the same command would then do two things.
+We also considered signing the earlier limit again where it is higher. That would renew the runaway limits that release 0.4.0 left in outboxes, so the rerun signs the lower of the two.

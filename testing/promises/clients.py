@@ -407,6 +407,9 @@ class Announcer(DepositFollower):
                 self.taken.add(deposit.txid)
 
 
+HIGH_FEE = ["--max-fee", "200000sat", "--allow-high-fee"]
+
+
 class WalletUser(Client):
     """Runs `wallet withdraw`, often kills it, and runs it again at any node, often with a higher limit, until it reports success."""
 
@@ -437,7 +440,7 @@ class WalletUser(Client):
             return self.insist("home")
         # The first limit is near the fee, so the request may be refused, wait, or be recorded just before the next run.
         if not self.run("home", "--max-fee", f"{self.rng.choice([200, 400, 800, 1600])}sat"):
-            self.insist("home", "--max-fee", "200000sat")
+            self.insist("home", *HIGH_FEE)
 
     def insist(self, machine, *options):
         while self.crowd.running and not self.run(machine, *options):
@@ -459,6 +462,10 @@ class WalletUser(Client):
             "wallet_run", script=self.script, machine=machine, options=options, node=node.name, code=code, said=str(said)[:300]
         )
         self.said = str(said)
+        # The wallet cannot tell this retry from a second payment, so it names the first, and the user follows that.
+        if first := re.search(r"larkspur wallet status (\w{64}) --wait`, after which --new", self.said):
+            command = ["wallet", "status", first[1], "--wait", "--key", folder / "wallet.key", "--node", node.url]
+            code, said = self.cluster.cli(*command, timeout=patience)
         return isinstance(said, dict) and "state" in said
 
 
@@ -468,7 +475,7 @@ class ReferenceUser(WalletUser):
     account = 1
 
     def withdraw(self):
-        options = ["--reference", f"order-{self.script[-12:]}", "--max-fee", "200000sat"]
+        options = ["--reference", f"order-{self.script[-12:]}", *HIGH_FEE]
         for _ in range(3):
             self.run(self.rng.choice(["home", "restored"]), *options)
         self.insist("home", *options)
@@ -481,7 +488,7 @@ class RestoredUser(WalletUser):
     account = 2
 
     def withdraw(self):
-        fee, reference = ["--max-fee", "200000sat"], []
+        fee, reference = HIGH_FEE, []
         while self.crowd.running:
             # After the upgrade, a payment without a reference can be finished only on the machine that began it.
             machine = "home" if self.is_on_release else self.rng.choice(["home", "restored"])

@@ -6,9 +6,7 @@ from pathlib import Path
 
 from embit import bech32
 
-from clients import Client
-
-MAX_FEE = ["--max-fee", "200000sat"]
+from clients import HIGH_FEE, Client
 
 
 class ListPayer(Client):
@@ -21,6 +19,7 @@ class ListPayer(Client):
         self.key, self.list = self.crowd.payers[self.account], self.cluster.out / f"{self.name}.csv"
         amounts = [self.rng.randrange(200_000, 300_000) for _ in range(10)]
         self.list.write_text("reference,address,amount (sat)\n" + "".join(map(self.row, amounts)) + f"Total,,{sum(amounts)}\n")
+        self.terms = ["--total", f"{sum(amounts)}sat", *HIGH_FEE]
         self.crowd.open[self.name] = {"list": self.list}
         while self.crowd.running and not self.pay(self.machine()):
             time.sleep(0.5)
@@ -46,7 +45,7 @@ class ListPayer(Client):
         return bool(self.cluster.cli("wallet", *args, "--node", self.pick().url, timeout=patience)[0] == 0)
 
     def pay(self, machine: Path) -> bool:
-        return self.wallet("pay", self.list, "--yes", "--wait", *MAX_FEE, "--key", machine / "wallet.key")
+        return self.wallet("pay", self.list, "--yes", "--wait", *self.terms, "--key", machine / "wallet.key")
 
 
 class ColdPayer(ListPayer):
@@ -57,6 +56,6 @@ class ColdPayer(ListPayer):
     def pay(self, machine: Path) -> bool:
         unsigned, signed = (machine / f"{name}-{self.list.stat().st_mtime_ns}.json" for name in ("unsigned", "signed"))
         if not signed.exists():
-            self.wallet("prepare", self.list, *MAX_FEE, "--account", self.key.text, "--out", unsigned, patience=20)
+            self.wallet("prepare", self.list, *self.terms, "--account", self.key.text, "--out", unsigned, patience=20)
             self.wallet("sign", unsigned, "--yes", "--key", machine / "wallet.key", "--out", signed, patience=20)
         return self.wallet("submit", signed, "--wait")

@@ -49,7 +49,7 @@ pub use blocks::{
     BehindQuery, BlockRef, BlockSummary, Credited, CreditedPayment, Recorded, Replacement, RequestKind,
     Transfer,
 };
-pub use client::{COOKIE_FILE, Client, ClientError, EventStream, FeedStream};
+pub use client::{COOKIE_FILE, Client, ClientError, EventStream, FeedStream, Trail};
 pub use customers::{AddressBatch, AddressBatchQuery, CustomerAddress, WatchPrice, WatchPriceQuery};
 pub use delay::{Delay, DelayCause};
 pub use deposit_address::{DepositAddress, DepositAddressQuery, usual_fee_limits};

@@ -10,9 +10,13 @@ use rustls::RootCertStore;
 
 /// Whether calls to `url` leave this machine as plain HTTP, which anyone on the way can alter.
 pub fn is_exposed(url: &reqwest::Url) -> bool {
+    url.scheme() == "http" && !is_local(url)
+}
+
+/// Whether `url` names this machine.
+pub fn is_local(url: &reqwest::Url) -> bool {
     let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-    url.scheme() == "http" && !is_local
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 /// The certificates in the PEM file `authority`, or else the system's.

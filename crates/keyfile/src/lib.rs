@@ -6,7 +6,7 @@
 pub mod whole;
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -89,6 +89,23 @@ pub fn read_one(path: &Path) -> Result<SecretKey, KeyFileError> {
         [key] => Ok(key.clone()),
         keys => Err(KeyFileError { path: path.into(), problem: KeyFileProblem::NotOneKey(keys.len()) }),
     }
+}
+
+/// The lines of a key file that hold only a comment, without their `#`.
+pub fn comments(path: &Path) -> Result<Vec<String>, KeyFileError> {
+    let text = read_private(path).map_err(|problem| KeyFileError { path: path.into(), problem })?;
+    Ok(text.lines().filter_map(|it| Some(it.strip_prefix('#')?.trim().to_owned())).collect())
+}
+
+/// Appends such a line. A write that is cut short leaves a shorter comment, so it cannot harm a key.
+pub fn add_comment(path: &Path, comment: &str) -> io::Result<()> {
+    let mut file = File::options().read(true).append(true).open(path)?;
+    let mut first = [0];
+    if !file.metadata()?.is_file() || file.read(&mut first)? == 0 || matches!(first, [0xfe | 0xff]) {
+        return Err(io::Error::other("it is not a file of UTF-8 text"));
+    }
+    file.write_all(format!("\n# {comment}\n").as_bytes())?;
+    file.sync_all()
 }
 
 fn read_private(path: &Path) -> Result<Zeroizing<String>, KeyFileProblem> {

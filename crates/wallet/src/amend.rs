@@ -7,11 +7,12 @@ use primitives::{Bech32Key, RequestId};
 
 use crate::Wallet;
 use crate::amount::Amount;
+use crate::checkout::{Fees, Row};
 use crate::fate::{Fate, Use};
 use crate::outbox_entry::{self, Shown};
 use crate::output::{advise, explain};
 use crate::records::Records;
-use crate::spend::{Consent, Spend};
+use crate::spend::Consent;
 use crate::spenders::signed_by_another;
 
 impl Wallet {
@@ -35,52 +36,25 @@ impl Wallet {
         if !self.trusts(&earlier)? {
             return Err(signed_by_another(&earlier).into());
         }
-        let Action::Withdraw { script, amount, max_fee: offered } = earlier.action.clone() else {
+        let Action::Withdraw { ref script, amount, max_fee: offered } = earlier.action else {
             return Err(advise("that request is not a withdrawal, so its fee is fixed", "").into());
         };
-        let max_fee = self.max_fee(chosen, amount, &script).await?;
-        if chosen.is_some() && max_fee < offered {
+        if chosen.is_some_and(|it| it.0 < offered) {
             let problem = format!("it already offers {offered}, and that signature stays valid");
             return Err(advise(problem, "To pay less, cancel it and make a new withdrawal.").into());
         }
-        let action = Action::Withdraw { script, amount, max_fee: max_fee.max(offered) };
-        self.rule_out_rivals(&records, &earlier).await?;
-        self.approve_again(&records, &earlier, &action, consent).await?;
-        let (once, is_all) = (self.renewed(&earlier).await?, self.was_for_all(&earlier).await?);
-        let request = self.sign(once, action, earlier.reference, is_all).await?;
+        let api::Quote { fee, prices, .. } = self.quote_for(amount, script).await?;
+        let usual = prices.usual_limit(amount, script).max(offered);
+        if chosen.is_none() && usual < fee && !self.fate(&records, &earlier).await?.is_recorded() {
+            let problem = format!("a backlog has raised the fee to {fee}, and the default limit is {usual}");
+            let advice =
+                "Nothing was signed. Wait until the backlog has shrunk, or name a limit with --max-fee.";
+            return Err(advise(problem, advice).into());
+        }
+        let fees = Fees { max_fee: chosen.or(Some(Amount(usual))), consent };
+        let request = self.sign_again(&records, &earlier, &earlier.action, fees).await?;
         self.update(&records, |entries| _ = outbox_entry::add(entries, &request)).await?;
         self.about(&request, self.deliver(records, &request, wait).await.map(drop)).await
-    }
-
-    /// Approves `action` as a new version of `earlier`. What it takes beyond the money set aside for that must be free.
-    pub(crate) async fn approve_again(
-        &self,
-        records: &Records,
-        earlier: &Request,
-        action: &Action,
-        consent: Consent,
-    ) -> anyhow::Result<()> {
-        let (id, max_fee) = (earlier.id(), earlier.action.max_fee());
-        let funds = async || self.funds(records, |_, it| it == id).await;
-        let is_waiting = match self.fate(records, earlier).await? {
-            // Once its signature had expired, other payments were free to take its money.
-            Fate::Expired => return self.approve(action, Some(funds().await?), consent).await,
-            Fate::Known(status) => status.waiting.is_some(),
-            fate => fate == Fate::Lost,
-        };
-        if !is_waiting || action.max_fee() <= max_fee {
-            return self.approve(action, None, consent).await;
-        }
-        let set_aside = earlier.action.amount().saturating_add(max_fee.unwrap_or_default());
-        let funds = Some(funds().await?.max(set_aside));
-        Spend { funds, ..self.price(action).await? }.approve(consent).map_err(|mut refusal| {
-            if refusal.code == ErrorCode::InsufficientBalance {
-                refusal.what_to_do = format!(
-                    "The earlier signature of {id} stays valid, so do not make this payment anew. Deposit more, or wait until the fee falls."
-                );
-            }
-            refusal.into()
-        })
     }
 
     pub(crate) async fn cancel(&self, id: RequestId, wait: bool) -> anyhow::Result<()> {
@@ -176,8 +150,10 @@ impl Wallet {
         once: Once,
         reference: Reference,
     ) -> anyhow::Result<Request> {
-        self.approve(&Action::Cancel, None, Consent::default()).await?;
-        let cancellation = self.sign(once, Action::Cancel, reference, false).await?;
+        let (action, id) = (&Action::Cancel, Action::Cancel.named_id(records.account.key, &reference));
+        let row = Row { line: 0, reference: &reference, action, subject: action, id, status: None };
+        let cancellation =
+            self.sign(self.check_one(records, row, Fees::default()).await?, once, false).await?;
         self.update(records, |entries| _ = outbox_entry::add(entries, &cancellation)).await?;
         Ok(cancellation)
     }
@@ -201,7 +177,12 @@ impl Wallet {
             })?;
         let mut outcome = "The request may still go through until this cancellation is saved.";
         if status.is_saved() {
-            outcome = "The request is cancelled, and will never be recorded or paid.";
+            outcome = match stopped {
+                Some(_) => "The request is cancelled, and will never be recorded or paid.",
+                None => {
+                    "No payment with exactly this reference will ever be made. That stops none with another."
+                }
+            };
             self.note_as_dead(&cancellation.reference).await?;
             if let Some(id) = stopped {
                 self.showing(id, Shown::Ended, || Ok(())).await?;

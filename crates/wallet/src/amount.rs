@@ -61,7 +61,7 @@ fn ungrouped(number: &str, unit: Denomination) -> Result<String, String> {
     {
         return Err("the digits are not in groups of three; write them without gaps".into());
     }
-    let number = number.replace(is_gap, "");
+    let number = without_idle_zeros(number.replace(is_gap, ""), unit);
     // No number has two decimal points.
     if ['.', ','].into_iter().any(|it| number.matches(it).count() > 1 && is_in_thousands(number.split(it))) {
         return Ok(number.replace(['.', ','], ""));
@@ -79,6 +79,18 @@ fn ungrouped(number: &str, unit: Denomination) -> Result<String, String> {
             Err(format!("write the decimal point as a dot and not a comma, as in {whole}.{rest}"))
         }
         _ => Err("write it without a comma, and with one dot at most, which is the decimal point".into()),
+    }
+}
+
+/// Databases write more decimals than a unit has. Three of them could be a group of thousands, so those stay.
+fn without_idle_zeros(number: String, unit: Denomination) -> String {
+    let places = if unit == Denomination::Bitcoin { 8 } else { 1 };
+    match number.split_once('.') {
+        Some((whole, fraction)) if fraction.len() > 3 => match fraction.split_at_checked(places) {
+            Some((kept, rest)) if rest.bytes().all(|it| it == b'0') => format!("{whole}.{kept}"),
+            _ => number,
+        },
+        _ => number,
     }
 }
 
@@ -127,6 +139,8 @@ mod tests {
             " “0.05\u{a0}BTC”.\r",
             "5000000sat",
             "5000000.00 satoshis",
+            "5000000.0000 sat",
+            "0.0500000000btc",
             "5_000_000 sats",
             "5,000,000 sat",
             "5.000.000sat",

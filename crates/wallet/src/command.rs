@@ -75,7 +75,7 @@ pub(crate) enum Command {
         amount: send::HowMuch,
         /// The recipient's Basalt address, or a bitcoin: link.
         address: String,
-        /// Wait rather than pay a higher fee than this. The default is twice the present fee. To raise it, run the
+        /// Wait rather than pay a higher fee than this. The default is twice the market's fee. To raise it, run the
         /// command again with a higher one.
         #[arg(long, value_name = "AMOUNT")]
         max_fee: Option<Amount>,
@@ -138,7 +138,7 @@ pub(crate) enum Command {
         /// Its id.
         #[arg(value_parser = names::request_id)]
         id: RequestId,
-        /// The new maximum. The default is twice the present fee.
+        /// The new maximum. The default is twice the market's fee.
         #[arg(long, value_name = "AMOUNT")]
         max_fee: Option<Amount>,
         #[command(flatten)]

@@ -68,9 +68,10 @@ impl Wallet {
     pub(super) async fn watch(mut self, WatchArgs { of, owner, options }: WatchArgs) -> anyhow::Result<()> {
         let payer = self.key()?.key();
         let (account, max_fee) = (owner.map(|it| it.0).or(self.watched).unwrap_or(payer), of.max_fee()?);
-        if self.watched.take().is_some_and(|it| it != payer) {
+        if self.watched.is_some_and(|it| it != payer) {
             eprintln!("  paying from the key's own account, {}", Bech32Key(payer));
         }
+        self.watched = (self.watched.is_some() || owner.is_some()).then_some(payer);
         let customers = Some(of.numbers.numbers().into());
         let epoch = match of.epoch {
             Some(epoch) => Some(Epoch(epoch)),
@@ -99,7 +100,11 @@ impl Wallet {
             },
             None => {
                 let unfinished = records.entries().filter(|it| it.shown == Some(Shown::Nothing));
-                unfinished.map(|it| it.request.clone()).collect()
+                let unfinished = Vec::from_iter(unfinished.map(|it| &it.request));
+                // One that is saved was bought, whether or not its command lived to say so.
+                let fates = self.fates(&records, &unfinished).await?;
+                let runs = unfinished.into_iter().zip(fates).filter(|(_, fate)| !fate.is_saved());
+                runs.map(|(it, _)| it.clone()).collect()
             }
         };
         let epoch = |action: Action| match action {

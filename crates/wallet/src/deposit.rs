@@ -29,7 +29,7 @@ pub(super) struct Args {
     /// Show the address of your customer with this number, from 1 up. Each deposit then names its customer.
     #[arg(long, value_name = "N", conflicts_with = "wait")]
     customer: Option<u32>,
-    /// Then wait for a payment of at least half the amount, and follow it until it is saved.
+    /// Then wait for a payment of exactly the amount, and follow it until it is saved.
     // The comment on `Command` in lib.rs says why every `--wait` is off.
     #[arg(long, requires = "amount")]
     wait: bool,
@@ -58,9 +58,10 @@ impl Wallet {
             return self.reminding(self.follow_deposits(txid)).await;
         }
         self.output.show(&json, &rows)?;
-        // The sender may take its own fee out of the amount.
-        let least = Sats(amount.map_or(0, |it| it.0.0 / 2));
-        if args.wait { self.reminding(self.await_deposit(account, least)).await } else { Ok(()) }
+        match amount.filter(|_| args.wait) {
+            Some(Amount(amount)) => self.reminding(self.await_deposit(account, amount)).await,
+            None => Ok(()),
+        }
     }
 
     async fn to_own_address(

@@ -20,7 +20,7 @@ pub(super) struct Args {
     /// Only those of this Basalt transaction, which need not be mined yet.
     #[arg(value_parser = names::txid, group = "which")]
     txid: Option<Txid>,
-    /// In place of a transaction, wait for your next deposit that pays at least this much.
+    /// In place of a transaction, wait for the next payment of exactly this much to your own address.
     #[arg(long, value_name = "AMOUNT", group = "which", requires = "wait")]
     amount: Option<Amount>,
     /// Follow it until it is saved. It needs a transaction or --amount, since any stranger can pay your address.
@@ -40,8 +40,8 @@ impl Wallet {
         &self,
         Args { txid, amount, wait, customer, address }: Args,
     ) -> anyhow::Result<()> {
-        if let Some(Amount(least)) = amount {
-            return self.reminding(self.await_deposit(self.owner()?, least)).await;
+        if let Some(Amount(amount)) = amount {
+            return self.reminding(self.await_deposit(self.owner()?, amount)).await;
         }
         self.remind().await;
         match txid {

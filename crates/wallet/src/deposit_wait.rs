@@ -8,6 +8,7 @@ use bitcoin::Txid;
 use chain::{BURIED_DEPTH, SAVED_DEPTH};
 use primitives::{BasaltHeight, Height, Key, Sats};
 use serde_json::json;
+use vault::OWN_NUMBER;
 
 use crate::Wallet;
 use crate::amount::Amount;
@@ -55,29 +56,33 @@ impl Wallet {
         }
     }
 
-    /// Follows every payment of at least `least` that is on its way or is mined from now on, until one of them is saved. Of several,
+    /// Follows every payment of just `amount` to the account's own addresses that is on its way or is mined from now on, until one of them is saved. Of several,
     /// it reports the earliest. It fails once all that are left have been reclaimed or lost.
-    pub(super) async fn await_deposit(&self, account: Key, least: Sats) -> anyhow::Result<()> {
+    pub(super) async fn await_deposit(&self, account: Key, amount: Sats) -> anyhow::Result<()> {
         let (mut progress, mut first) = (Progress::new(), None);
-        let (mut followed, mut too_small) = (Vec::new(), BTreeSet::new());
+        let (mut followed, mut others) = (Vec::new(), BTreeSet::new());
         loop {
             let look = async {
                 let mut new = self.new_deposits(account, &mut first).await?;
                 new.sort_by_key(|it| (it.basalt_height.is_none(), it.basalt_height));
                 for it in new {
-                    if size(&it) >= least {
+                    if is_awaited(&it, amount) {
                         if !followed.contains(&it.txid) {
                             followed.push(it.txid);
                         }
-                    } else if too_small.insert((it.txid, it.vout)) {
+                    } else if others.insert((it.txid, it.vout)) {
+                        let whose =
+                            it.customer.filter(|&it| it != OWN_NUMBER).map(|it| format!(" to customer {it}"));
                         progress.say(format!(
-                            "passing over {}, which pays only {}",
+                            "passing over {}, which pays {}{}{}. If that is the one, follow it by its txid",
                             it.txid,
-                            Amount(size(&it))
+                            if size(&it) < amount { "only " } else { "" },
+                            Amount(size(&it)),
+                            whose.unwrap_or_default()
                         ));
                     }
                 }
-                self.deposits_in(&followed, account, least).await
+                self.deposits_in(&followed, account, amount).await
             };
             match look.await {
                 Ok(deposits) => {
@@ -99,12 +104,12 @@ impl Wallet {
         }
     }
 
-    /// The account's deposits of at least `least` in those of these transactions that are still mined, in the same order.
+    /// The account's awaited deposits in those of these transactions that are still mined, in the same order.
     async fn deposits_in(
         &self,
         txids: &[Txid],
         account: Key,
-        least: Sats,
+        amount: Sats,
     ) -> Result<Vec<Vec<Deposit>>, ClientError> {
         let mut found = Vec::new();
         // The latest is read first, or a seal between two reads would show it as saved before an earlier one.
@@ -113,7 +118,8 @@ impl Wallet {
                 Err(error) if is_unknown(&error) => continue,
                 deposits => deposits?,
             };
-            let is_wanted = |it: &Deposit| it.account.is_some_and(|it| it.0 == account) && size(it) >= least;
+            let is_wanted =
+                |it: &Deposit| it.account.is_some_and(|it| it.0 == account) && is_awaited(it, amount);
             found.push(Vec::from_iter(deposits.into_iter().filter(is_wanted)));
         }
         Ok(found.into_iter().rev().filter(|it| !it.is_empty()).collect())
@@ -210,6 +216,11 @@ impl Wallet {
         let rows = [rows(&deposits), vec![("balance", Amount(balance).to_string())]].concat();
         self.output.show(&json!({"txid": txid, "deposits": deposits, "balance": balance}), &rows)
     }
+}
+
+/// A customer's address and any other amount are somebody else's business, however large the payment.
+fn is_awaited(deposit: &Deposit, amount: Sats) -> bool {
+    size(deposit) == amount && deposit.customer.is_none_or(|it| it == OWN_NUMBER)
 }
 
 /// What it paid, as far as the node knows.

@@ -49,6 +49,10 @@ impl Fate {
         }
     }
 
+    pub(crate) fn is_saved(&self) -> bool {
+        matches!(self, Self::Known(status) if status.is_saved()) || *self == Self::Pruned
+    }
+
     pub(crate) fn is_recorded(&self) -> bool {
         matches!(self, Self::Known(status) if status.state > State::Submitted)
     }
@@ -190,7 +194,7 @@ impl Wallet {
             .into_iter()
             .find(|&id| records.entry(id).is_some_and(|it| !it.has_ended))
         {
-            return Err(ClientError::Api(being_cancelled(request, id)).into());
+            return Err(ClientError::Api(being_cancelled(&request.reference, request.id(), id)).into());
         }
         if matches!(fate, Fate::Known(_)) {
             return Ok(());
@@ -353,7 +357,7 @@ fn cancellations_of(request: &Request) -> Vec<RequestId> {
 pub(crate) fn taken_by(other: &Request) -> api::Error {
     let (reference, id) = (&other.reference, other.id());
     if other.action == Action::Cancel {
-        return api::Error { retryable: false, ..being_cancelled(other, id) };
+        return will_be_cancelled(reference, id);
     }
     let advice = format!("Nothing was signed. See `larkspur wallet status {id}`.");
     let by =
@@ -361,9 +365,14 @@ pub(crate) fn taken_by(other: &Request) -> api::Error {
     advise(format!("the reference {reference} already names another payment, {id}{by}"), advice)
 }
 
-fn being_cancelled(request: &Request, by: RequestId) -> api::Error {
-    let (code, name) = match &request.reference {
-        none if none.is_empty() => (ErrorCode::NonceContested, format!("the request {}", request.id())),
+/// The refusal of a payment whose reference has a cancellation that is not saved yet.
+pub(crate) fn will_be_cancelled(reference: &Reference, by: RequestId) -> api::Error {
+    api::Error { retryable: false, ..being_cancelled(reference, by, by) }
+}
+
+fn being_cancelled(reference: &Reference, id: RequestId, by: RequestId) -> api::Error {
+    let (code, name) = match reference {
+        none if none.is_empty() => (ErrorCode::NonceContested, format!("the request {id}")),
         reference => (ErrorCode::ReferenceContested, format!("the reference {reference}")),
     };
     let what_to_do = format!("Nothing was signed. See it through with `larkspur wallet resend {by} --wait`.");

@@ -24,6 +24,10 @@ pub(super) fn if_there<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+pub(super) fn is_read_only(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem)
+}
+
 pub(super) fn exists(file: &Path) -> anyhow::Result<bool> {
     file.try_exists().with_context(|| format!("looking for {}", file.display()))
 }

@@ -19,7 +19,9 @@ const POLL: Duration = Duration::from_millis(200);
 /// How often one look sends a request to a node that takes it and then does not know it.
 const OFFERS: usize = 3;
 /// What a command says of a request that is not saved.
-const NOT_MADE_YET: &str = "So far it is only submitted, and not made. Until it is saved, a node can lose it or another request can take its place.";
+const ONLY_RECORDED: &str =
+    "So far it is only recorded, and not made. Until it is saved, a reorg can undo it.";
+const ONLY_SUBMITTED: &str = "So far it is only submitted, and not made. Until it is saved, a node can lose it or another request can take its place.";
 
 impl Wallet {
     /// `wallet status`.
@@ -72,6 +74,9 @@ impl Wallet {
             }
             _ => signed.cloned(),
         };
+        if let Some(request) = own.as_ref().filter(|_| status.state > State::Submitted) {
+            self.check_that_it_holds(request).await?;
+        }
         let mut rows = rows(&status, own.as_ref());
         let owner = status.withdrawal.as_ref().map(|it| it.account).or(own.map(|it| it.account));
         if account.is_none() || owner != account {
@@ -96,7 +101,10 @@ impl Wallet {
             rows.push(("follow it", format!("larkspur wallet status {} --wait", status.id)));
         }
         if !status.is_saved() {
-            rows.push(("", NOT_MADE_YET.into()));
+            rows.push((
+                "",
+                if status.state == State::Submitted { ONLY_SUBMITTED } else { ONLY_RECORDED }.into(),
+            ));
         }
         self.forget_saved([&status].into_iter()).await;
         let shown = match signed {

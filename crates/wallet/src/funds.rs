@@ -31,12 +31,27 @@ impl Wallet {
     }
 
     /// What the account can spend once all its open requests are paid, also those that are held up or lost.
-    /// `is_own` is given a request's reference and id, and says that the command pays for that one itself.
+    /// The command itself pays for those that have one of its `own` references or ids.
     pub(crate) async fn funds(
         &self,
         records: &Records,
-        is_own: impl Fn(&Reference, RequestId) -> bool,
+        own: impl Iterator<Item = (&Reference, RequestId)>,
     ) -> anyhow::Result<Sats> {
+        self.funds_among(records, &self.waiting(records).await?, own).await
+    }
+
+    /// The same, given what is [waiting](Self::waiting).
+    pub(crate) async fn funds_among(
+        &self,
+        records: &Records,
+        waiting: &[AccountRequest],
+        own: impl Iterator<Item = (&Reference, RequestId)>,
+    ) -> anyhow::Result<Sats> {
+        let key = |it: &Reference| (!it.is_empty()).then(|| it.key(records.account.key));
+        let (keys, ids): (BTreeSet<_>, BTreeSet<_>) = own.map(|(reference, id)| (key(reference), id)).unzip();
+        let is_own = |reference: &Reference, id: RequestId| {
+            ids.contains(&id) || !reference.is_empty() && keys.contains(&key(reference))
+        };
         let prices = self.first_status().await?.prices;
         let cost = |amount: Sats, max_fee: Option<Sats>| {
             amount.saturating_add(max_fee.map_or(prices.transfer_fee, |it| it.min(prices.withdrawal_fee)))
@@ -44,7 +59,7 @@ impl Wallet {
         let is_held =
             |it: &RequestStatus| it.waiting.as_ref().is_some_and(|it| it.cause != WaitingCause::Duplicate);
         let mut costs = BTreeMap::new();
-        for it in self.waiting(records).await? {
+        for it in waiting {
             let reference = it.reference.as_deref().unwrap_or_default().parse()?;
             if is_held(&it.status) && it.amount > Sats::ZERO && !is_own(&reference, it.id) {
                 costs.insert(it.id, cost(it.amount, it.max_fee));

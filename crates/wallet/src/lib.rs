@@ -6,6 +6,7 @@ pub mod amount;
 mod backup;
 mod balance;
 mod calls;
+mod checkout;
 mod command;
 mod customers;
 mod deposit;
@@ -20,6 +21,7 @@ mod funds;
 pub mod fuzzing;
 mod heights;
 mod list;
+mod made_up;
 mod names;
 mod old_outbox;
 mod order;
@@ -30,6 +32,7 @@ mod outbox_tests;
 pub mod output;
 mod pages;
 mod payments;
+mod problems;
 mod progress;
 mod receipt;
 mod reclaim;
@@ -41,6 +44,7 @@ mod spend;
 mod spenders;
 mod statement;
 mod walk;
+mod whose;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -95,7 +99,7 @@ pub struct Args {
     basalt: String,
     /// The network's genesis file. With it, each deposit address is checked against your Basalt server, so that no node can give you a thief's, and so is a balance.
     // It removes the trust in the node; there is no gain to measure. It is off because it needs a Basalt server of one's own, and a genesis
-    // from the node would prove nothing. Turn it on unless the node is yours. See journal/receipts.md.
+    // from the node would prove nothing. A node on another machine needs it. See journal/receipts.md.
     #[arg(long, global = true, env = "LARKSPUR_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
     #[command(flatten)]
@@ -301,6 +305,8 @@ impl Wallet {
         let api::Prices { base_rate, backlog, rate, .. } = quote.prices;
         let surge = format!("a backlog of {backlog} withdrawals has raised the price from {base_rate}");
         rows.extend((rate > base_rate).then_some(("expensive because", surge)));
+        let held = "With that maximum it waits until the backlog has shrunk.";
+        rows.extend((quote.fee > quote.max_fee).then(|| ("", held.into())));
         rows.extend(quote.expected_seconds.map(|wait| ("expected wait", format!("about {}", roughly(wait)))));
         rows.extend(quote.delay.as_ref().map(|delay| ("late because", delay.message.clone())));
         self.output.show(&quote, &rows)

@@ -3,14 +3,16 @@
 //! The chain records each reference once, so signing one again is always safe. The wallet looks for an earlier request only in order to
 //! report it, and to keep one reference from naming two payments.
 
-use api::{ErrorCode, QuoteQuery};
 use bitcoin::Script;
 use chain::{Action, DEFAULT_LIFETIME_BLOCKS, Once, Reference, Request};
-use primitives::{Digest, Height, Key, Sats};
+use primitives::{Digest, Height, Sats};
 
+use crate::amount::Amount;
+use crate::checkout::{Checked, Fees, Row};
 use crate::fate::{Fate, Use, asks_for, taken_by, terms_of};
+use crate::made_up::may_be_the_same;
 use crate::outbox_entry::{Entry, Shown};
-use crate::output::{advise, explain};
+use crate::output::advise;
 use crate::records::Records;
 use crate::spend::Consent;
 use crate::{Wallet, names, with_retries};
@@ -33,10 +35,10 @@ pub(crate) struct Options {
 pub(crate) struct PaymentOptions {
     #[command(flatten)]
     options: Options,
-    /// This is a new payment, so make up its reference. On this machine, a rerun goes on with it until the wallet has shown it as
-    /// saved or dead. On another machine, a rerun pays again.
-    // It spares a person the choice of a reference; there is no gain to measure. It is off because only a reference of one's own makes a
-    // rerun safe on any machine. See journal/one-way-to-pay-once.md.
+    /// This is a new payment, so make up its reference. The same command pays again only after a command on this machine has ended by
+    /// showing the first payment as saved or dead.
+    // It spares a person the choice of a reference; there is no gain to measure. It is off because only a reference of one's own tells a
+    // retry from a second payment. See journal/one-way-to-pay-once.md.
     #[arg(long, conflicts_with = "reference")]
     pub(crate) new: bool,
 }
@@ -44,7 +46,7 @@ pub(crate) struct PaymentOptions {
 impl PaymentOptions {
     pub(crate) fn checked(self) -> Result<Options, api::Error> {
         if !self.new && self.options.reference.is_none() {
-            let advice = "Nothing was signed. Name it with --reference, such as an order number. If you have not tried to make it on another machine, --new makes one up.";
+            let advice = "Nothing was signed. Name it with --reference, such as an order number. If you have none, --new makes one up.";
             return Err(advise("a payment needs a reference, so that it is paid only once", advice));
         }
         Ok(self.options)
@@ -53,17 +55,21 @@ impl PaymentOptions {
 
 /// What a command asks for.
 pub(crate) struct Order {
-    /// For `withdraw all`, its amount means nothing, and nor does a maximum fee that the owner did not choose.
+    /// Its fee limit means nothing, and nor does the amount of `withdraw all`.
     pub(crate) action: Action,
     pub(crate) is_all: bool,
-    /// Whether the owner chose the maximum fee.
-    pub(crate) has_max_fee: bool,
+    /// The fee limit that the owner chose.
+    pub(crate) max_fee: Option<Amount>,
     pub(crate) options: Options,
 }
 
 impl Order {
     pub(crate) fn plain(action: Action, options: Options) -> Self {
-        Self { action, is_all: false, has_max_fee: false, options }
+        Self { action, is_all: false, max_fee: None, options }
+    }
+
+    fn fees(&self) -> Fees {
+        Fees { max_fee: self.max_fee, consent: self.options.consent }
     }
 
     /// What this run asks for if it repeats `earlier`. The amount of `withdraw all` stays, although the balance may have changed,
@@ -71,39 +77,36 @@ impl Order {
     fn repeating(&self, earlier: &Request) -> Action {
         let mut action = self.action.clone();
         match (&mut action, &earlier.action) {
-            (Action::Withdraw { amount, max_fee, .. }, earlier) => {
-                *max_fee = earlier.max_fee().unwrap_or_default().max(*max_fee);
-                if self.is_all {
-                    *amount = earlier.amount();
-                }
-            }
+            (Action::Withdraw { amount, .. }, earlier) if self.is_all => *amount = earlier.amount(),
             (Action::Watch { fee, .. }, Action::Watch { fee: paid, .. }) => *fee = *paid,
             _ => {}
         }
         action
     }
-
-    /// The owner's, that of the `stored` run, or else a new one.
-    ///
-    /// A second watch or advertisement like the first would gain nothing, so every machine gives it the same reference.
-    pub(crate) fn reference(&self, account: Key, stored: Option<&Entry>) -> anyhow::Result<Reference> {
-        if let Some(reference) = self.options.reference.as_ref().or(stored.map(|it| &it.request.reference)) {
-            return Ok(reference.clone());
-        }
-        let terms = Digest::of("made-up-reference", &terms_of(&self.action, account, false));
-        let text = match self.action {
-            Action::Watch { .. } => format!("watch-{terms:.32}"),
-            Action::Advertise { .. } => format!("advertise-{terms:.32}"),
-            _ => format!("new-{:032x}", rand::random::<u128>()),
-        };
-        Ok(text.parse()?)
-    }
 }
 
 impl Wallet {
-    /// The request of an earlier run that a command without a reference goes on with.
+    /// The owner's, that of the `stored` run, or else a new one.
     ///
-    /// The owner cannot have known, when starting this command, what another one has shown since.
+    /// A second watch or advertisement like the first would gain nothing, so every machine gives it the same reference.
+    pub(crate) async fn reference_of(
+        &self,
+        order: &Order,
+        records: &Records,
+        stored: Option<&Entry>,
+    ) -> anyhow::Result<Reference> {
+        if let Some(reference) = order.options.reference.as_ref().or(stored.map(|it| &it.request.reference)) {
+            return Ok(reference.clone());
+        }
+        let terms = Digest::of("made-up-reference", &terms_of(&order.action, records.account.key, false));
+        match order.action {
+            Action::Watch { .. } => Ok(format!("watch-{terms:.32}").parse()?),
+            Action::Advertise { .. } => Ok(format!("advertise-{terms:.32}").parse()?),
+            _ => self.make_up_reference(order, records).await,
+        }
+    }
+
+    /// The request of an earlier run that a command without a reference goes on with.
     pub(crate) async fn stored_run<'a>(
         &self,
         order: &Order,
@@ -114,7 +117,7 @@ impl Wallet {
         }
         for entry in records.entries().filter(|it| it.shown.is_some()) {
             let request = &entry.request;
-            if self.ended_at_start.contains(&request.id()) || !self.is_run_of(order, request).await? {
+            if self.had_ended(entry) || !self.is_run_of(order, request).await? {
                 continue;
             }
             // Any other request is found by its reference, unless an earlier release made it without one.
@@ -133,7 +136,7 @@ impl Wallet {
             && (!order.is_all || self.was_for_all(request).await?))
     }
 
-    /// Approves and signs `order`, as a repeat of an earlier request if there is one.
+    /// Checks and signs `order`, as a repeat of an earlier request if there is one.
     pub(crate) async fn sign_order(
         &self,
         order: &Order,
@@ -151,10 +154,10 @@ impl Wallet {
             .map(|it| &it.request)
             .filter(|it| it.outbids(&earlier))
             .unwrap_or(&earlier);
-        if stored.is_some_and(|it| it.shown == Some(Shown::Submitted)) {
-            self.rule_out_a_second_payment(order, records, earlier).await?;
+        if let Some(shown) = stored.and_then(|it| it.shown).filter(|_| order.action.is_payment()) {
+            self.rule_out_a_second_payment(order, records, earlier, shown).await?;
         }
-        let request = self.sign_again(order, records, earlier).await?;
+        let request = self.sign_again(records, earlier, &order.repeating(earlier), order.fees()).await?;
         eprintln!(
             "An earlier run of this command has made a request already. Going on with that one; no new one is made. To make a second payment like it, give a new --reference."
         );
@@ -180,54 +183,45 @@ impl Wallet {
         }
     }
 
-    /// The last run has succeeded. If its request needs no help, the owner may well mean a second payment, and must
-    /// not take the first for that.
+    /// The owner may know that `earlier` is on its way or saved: its run has succeeded, or a progress line, `payments` or the
+    /// recipient has said so. This run may then well mean a second payment, and must not pass the first off as that.
     async fn rule_out_a_second_payment(
         &self,
         order: &Order,
         records: &Records,
         earlier: &Request,
+        shown: Shown,
     ) -> anyhow::Result<()> {
-        let offers_more = order.has_max_fee && order.action.max_fee() > earlier.action.max_fee();
-        let is_on_its_way =
-            matches!(self.fate(records, earlier).await?, Fate::Known(it) if it.waiting.is_none());
-        if order.action.is_payment() && is_on_its_way && !offers_more {
-            let id = earlier.id();
-            let problem = format!(
-                "an earlier run has submitted the very same payment, {id}, and this wallet has not shown it as saved"
-            );
-            let advice = format!(
-                "No new one was made. Follow it with `larkspur wallet status {id} --wait`, after which --new pays again. To make a second payment now, give it a --reference."
-            );
-            return Err(advise(problem, advice).into());
-        }
-        Ok(())
+        let Fate::Known(status) = self.fate(records, earlier).await? else { return Ok(()) };
+        let needs_help = status.waiting.is_some() || order.max_fee.map(|it| it.0) > earlier.action.max_fee();
+        let is_in_doubt = match shown {
+            Shown::Nothing => status.is_saved(),
+            Shown::Submitted => status.is_saved() || !needs_help,
+            // Another run has seen it through since this one began.
+            Shown::Ended => false,
+        };
+        if is_in_doubt { Err(may_be_the_same(earlier).into()) } else { Ok(()) }
     }
 
-    async fn sign_again(
+    /// Signs `action` as a new version of `earlier`.
+    pub(crate) async fn sign_again(
         &self,
-        order: &Order,
         records: &Records,
         earlier: &Request,
+        action: &Action,
+        fees: Fees,
     ) -> anyhow::Result<Request> {
         self.rule_out_rivals(records, earlier).await?;
+        let fate = self.fate(records, earlier).await?;
+        let status = if let Fate::Known(status) = &fate { Some(&**status) } else { None };
+        let row =
+            Row { line: 0, reference: &earlier.reference, action, subject: action, id: earlier.id(), status };
+        let checked = self.check_one(records, row, fees).await?;
         if !self.trusts(earlier)? {
-            // It is the same payment, but its maximum fee and its last height may be a thief's.
-            self.approve_again(records, earlier, &order.action, order.options.consent).await?;
-            let once = Once::Named { last_height: self.last_height().await? };
-            return self.sign(once, order.action.clone(), earlier.reference.clone(), false).await;
+            // It is the same payment, but its last height may be a thief's.
+            return self.sign(checked, Once::Named { last_height: self.last_height().await? }, false).await;
         }
-        let mut action = order.repeating(earlier);
-        match self.approve_again(records, earlier, &action, order.options.consent).await {
-            // The owner has asked for no higher fee, and the node may have lost the request.
-            Err(error) if !order.has_max_fee && explain(&error).code == ErrorCode::InsufficientBalance => {
-                action = earlier.action.clone();
-                self.approve_again(records, earlier, &action, order.options.consent).await?;
-            }
-            approved => approved?,
-        }
-        let is_all = self.was_for_all(earlier).await?;
-        self.sign(self.renewed(earlier).await?, action, earlier.reference.clone(), is_all).await
+        self.sign(checked, self.renewed(earlier).await?, self.was_for_all(earlier).await?).await
     }
 
     async fn sign_new(
@@ -236,13 +230,14 @@ impl Wallet {
         records: &Records,
         reference: Reference,
     ) -> anyhow::Result<Request> {
-        let funds = self.funds(records, |it, _| *it == reference).await?;
-        let action = match &order.action {
-            Action::Withdraw { script, max_fee, .. } if order.is_all => {
-                self.split_balance(records, funds, order.has_max_fee.then_some(*max_fee), script).await?
-            }
-            action => action.clone(),
-        };
+        let (mut action, mut fees) = (order.action.clone(), order.fees());
+        if let Action::Withdraw { script, amount, .. } = &mut action
+            && order.is_all
+        {
+            let max_fee;
+            (*amount, max_fee) = self.split_balance(records, &reference, order.max_fee, script).await?;
+            fees.max_fee = Some(Amount(max_fee));
+        }
         let once = if action.is_payment() {
             Once::Named { last_height: self.last_height().await? }
         } else {
@@ -250,8 +245,9 @@ impl Wallet {
             self.rule_out_lost_payments(records, nonce, None).await?;
             Once::Nonce(nonce)
         };
-        self.approve(&action, Some(funds), order.options.consent).await?;
-        self.sign(once, action, reference, order.is_all).await
+        let id = action.named_id(records.account.key, &reference);
+        let row = Row { line: 0, reference: &reference, action: &action, subject: &action, id, status: None };
+        self.sign(self.check_one(records, row, fees).await?, once, order.is_all).await
     }
 
     /// The last height for a named request. A node that is catching up gives a status too, so ask it something else first.
@@ -260,20 +256,14 @@ impl Wallet {
     }
 
     /// How to sign `earlier` again: with its nonce, or else for no less time than either it or a new request has.
-    pub(crate) async fn renewed(&self, earlier: &Request) -> anyhow::Result<Once> {
+    async fn renewed(&self, earlier: &Request) -> anyhow::Result<Once> {
         let Some(signed) = earlier.last_height() else { return Ok(earlier.once) };
         Ok(Once::Named { last_height: signed.max(self.last_height().await?) })
     }
 
-    pub(crate) async fn sign(
-        &self,
-        once: Once,
-        action: Action,
-        reference: Reference,
-        is_all: bool,
-    ) -> anyhow::Result<Request> {
+    pub(crate) async fn sign(&self, checked: Checked, once: Once, is_all: bool) -> anyhow::Result<Request> {
         let (secret, network) = (self.signer().await?, self.outbox().await?.network);
-        let signed = Request::sign_for(network, &secret, self.owner()?, once, action, reference);
+        let signed = checked.sign(network, &secret, self.owner()?, once);
         // A request that no node can ever take is not worth filing.
         signed.clone().check(network)?;
         Ok(if is_all { signed.marked_as_all(network, &secret) } else { signed })
@@ -287,11 +277,15 @@ impl Wallet {
     /// Divides the whole balance into an amount and a maximum fee.
     async fn split_balance(
         &self,
-        Records { account, .. }: &Records,
-        funds: Sats,
-        chosen: Option<Sats>,
+        records: &Records,
+        reference: &Reference,
+        chosen: Option<Amount>,
         script: &Script,
-    ) -> anyhow::Result<Action> {
+    ) -> anyhow::Result<(Sats, Sats)> {
+        let account = &records.account;
+        let funds = self
+            .funds(records, [(reference, Action::Cancel.named_id(account.key, reference))].into_iter())
+            .await?;
         let balance = account.latest.balance;
         if account.next_nonce > account.latest.nonce || funds < balance {
             let problem = "an earlier request is not recorded yet, so the balance is about to change";
@@ -304,10 +298,9 @@ impl Wallet {
         if balance == Sats::ZERO {
             return Err(too_little().into());
         }
-        let query = QuoteQuery { amount: balance, address: api::address_of(script) };
-        let quote = with_retries(async || self.node.quote(&query).await).await?;
-        let max_fee = chosen.unwrap_or(quote.fee);
+        let quote = self.quote_for(balance, script).await?;
+        let max_fee = chosen.map_or(quote.fee.min(quote.prices.usual_limit(balance, script)), |it| it.0);
         let amount = balance.checked_sub(max_fee).filter(|amount| *amount >= quote.minimum);
-        Ok(Action::Withdraw { script: script.into(), amount: amount.ok_or_else(too_little)?, max_fee })
+        Ok((amount.ok_or_else(too_little)?, max_fee))
     }
 }

@@ -13,7 +13,7 @@ use keyfile::whole::{self, Readers};
 use primitives::{GenesisHash, RequestId};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{names_in, text_if_there};
+use crate::files::{is_read_only, names_in, text_if_there};
 use crate::old_outbox::OldOutbox;
 use crate::outbox_entry::{Entries, Entry, Shown};
 
@@ -39,7 +39,7 @@ struct Contents<List> {
     entries: List,
 }
 
-fn folder_of(key_file: &Path) -> PathBuf {
+pub(crate) fn folder_of(key_file: &Path) -> PathBuf {
     key_file.with_added_extension("outbox")
 }
 
@@ -76,14 +76,7 @@ impl Outbox {
             io::Result::Ok(Lock { _folder: folder })
         };
         match lock() {
-            Err(it)
-                if matches!(
-                    it.kind(),
-                    io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem
-                ) =>
-            {
-                Ok(None)
-            }
+            Err(it) if is_read_only(&it) => Ok(None),
             lock => lock.map(Some).with_context(|| format!("locking {}", self.folder.display())),
         }
     }

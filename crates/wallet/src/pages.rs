@@ -1,22 +1,20 @@
 //! The one loop that reads a node's lists.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use api::{ClientError, Page};
+use api::{ClientError, Page, Trail};
+use serde::Serialize;
 
 use super::with_retries;
 
-/// How often a list of requests or deposits may start over, and how long the nodes then get to agree on their tip.
-const RESTARTS: usize = 20;
+/// How long the nodes get to agree on their tip once a list has started over.
 const AFTER_A_RESTART: Duration = Duration::from_millis(250);
 
 /// A place in a list.
 pub(super) struct Pages {
     from: Option<u64>,
-    followed: BTreeSet<u64>,
+    trail: Trail,
     has_ended: bool,
-    restarts_left: usize,
 }
 
 impl Pages {
@@ -25,12 +23,12 @@ impl Pages {
     }
 
     pub(super) fn starting_at(from: Option<u64>) -> Self {
-        Self { from, followed: BTreeSet::from_iter(from), has_ended: false, restarts_left: 0 }
+        Self { from, trail: Trail::starting_at(from), has_ended: false }
     }
 
-    /// For an account's requests. That list starts over at a node that lacks its cursor's block, as one behind a load balancer may.
+    /// For an account's requests. That list can start over.
     pub(super) fn of_requests() -> Self {
-        Self { restarts_left: RESTARTS, ..Self::new() }
+        Self { trail: Trail::with_restarts(), ..Self::new() }
     }
 
     /// For an account's deposits, which start over in the same way.
@@ -38,24 +36,26 @@ impl Pages {
         Self::of_requests()
     }
 
-    /// The next page's items, or `None` after the last. It fails if the list comes back to an earlier page more often than it may.
+    pub(super) fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    /// The next page's items, or `None` after the last. It fails if the list is getting nowhere.
     ///
     /// Each page is tried again by itself, because a node's rate limit may never let them all through at once.
-    pub(super) async fn next<T>(
+    pub(super) async fn next<T: Serialize>(
         &mut self,
         read: impl AsyncFn(Option<u64>) -> Result<Page<T>, ClientError>,
     ) -> Result<Option<Vec<T>>, ClientError> {
         if self.has_ended {
             return Ok(None);
         }
-        let Page { items, next } = with_retries(async || read(self.from).await).await?;
-        if next.is_some_and(|it| !self.followed.insert(it)) {
-            self.restarts_left = self.restarts_left.checked_sub(1).ok_or_else(repeated)?;
-            self.followed = BTreeSet::from_iter(next);
+        let page = with_retries(async || read(self.from).await).await?;
+        if self.trail.add(&page)? {
             tokio::time::sleep(AFTER_A_RESTART).await;
         }
-        (self.has_ended, self.from) = (next.is_none(), next);
-        Ok(Some(items))
+        (self.has_ended, self.from) = (page.next.is_none(), page.next);
+        Ok(Some(page.items))
     }
 }
 

@@ -36,6 +36,11 @@ impl Records {
         self.entries().filter(|it| !it.has_ended).map(|it| &it.request)
     }
 
+    /// The outbox's signature of a request, unless that is known to have ended.
+    pub(crate) fn valid(&self, id: RequestId) -> Option<&Request> {
+        self.entry(id).filter(|it| !it.has_ended && !it.request.ends_by(self.sealed)).map(|it| &it.request)
+    }
+
     pub(crate) fn with_reference(&self, reference: &Reference) -> impl Iterator<Item = &Entry> {
         let ids = self.by_reference.get(&reference.key(self.account.key));
         ids.into_iter().flatten().filter_map(|&id| self.entry(id))
@@ -64,11 +69,14 @@ pub(crate) fn prune(
         match entry.shown {
             Some(Shown::Nothing | Shown::Submitted) => true,
             None if saved.contains(id) => false,
-            _ => {
-                !entry.has_ended || entry.request.last_height().is_none_or(|it| it.plus(KEPT_BLOCKS) > sealed)
-            }
+            _ => !entry.has_ended || !is_long_past(&entry.request, sealed),
         }
     });
+}
+
+/// Whether its signature ended so long ago that no outbox keeps it.
+pub(crate) fn is_long_past(request: &Request, sealed: Height) -> bool {
+    request.last_height().is_some_and(|it| it.plus(KEPT_BLOCKS) <= sealed)
 }
 
 impl Wallet {
@@ -78,6 +86,11 @@ impl Wallet {
 
     /// Every command that signs or sends a request checks it against these. They hold the wallet's lock until they are dropped.
     pub(crate) async fn records_for_signing(&self) -> anyhow::Result<Records> {
+        if self.watched.is_none() {
+            let (key, entries) = (self.owner()?, self.outbox().await?.read()?);
+            let as_spender = entries.values().map(|it| &it.request).find(|it| it.spender == Some(key));
+            self.check_that_the_account_is_clear(as_spender.map(|it| it.account))?;
+        }
         let can_sign = self.has_key_of(self.owner()?)? || self.as_spender().await?.is_some();
         let lock = if can_sign { self.outbox().await?.lock()? } else { None };
         self.records_under(lock).await

@@ -3,17 +3,16 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use api::{ErrorCode, QuoteQuery, RequestStatus};
-use bitcoin::Script;
+use api::{ErrorCode, RequestStatus};
 use chain::{Action, Request};
 use primitives::{Key, Sats};
 
+use super::Wallet;
 use super::fate::{asks_for, old_use};
 use super::names::Name;
 use super::order::{Options, Order};
 use super::records::Records;
-use super::spend::{Consent, Payee, Spend, check_link};
-use super::{Wallet, with_retries};
+use super::spend::{Payee, check_link};
 use crate::amount::Amount;
 use crate::outbox_entry::{self, Entries, Shown};
 use crate::output::{advise, explain};
@@ -48,26 +47,9 @@ impl Wallet {
         check_link(&to, if let HowMuch::Exactly(Amount(amount)) = how_much { Some(amount) } else { None })?;
         let script = to.script;
         Payee::Address(&script).check()?;
-        let (amount, offer) = match how_much {
-            HowMuch::Exactly(Amount(amount)) => (amount, self.max_fee(max_fee, amount, &script).await?),
-            HowMuch::All => (Sats::MAX, max_fee.map_or(Sats::ZERO, |chosen| chosen.0)),
-        };
-        let action = Action::Withdraw { script, amount, max_fee: offer };
-        let is_all = matches!(how_much, HowMuch::All);
-        self.send(Order { action, is_all, has_max_fee: max_fee.is_some(), options }).await
-    }
-
-    /// What the owner chose, or else what the node suggests. Whatever a node says, the chain sets the fee itself.
-    pub(super) async fn max_fee(
-        &self,
-        chosen: Option<Amount>,
-        amount: Sats,
-        script: &Script,
-    ) -> anyhow::Result<Sats> {
-        let query = QuoteQuery { amount, address: api::address_of(script) };
-        // The quote also refuses a recipient that the money would be lost to.
-        let quote = with_retries(async || self.node.quote(&query).await).await?;
-        Ok(chosen.map_or(quote.max_fee, |chosen| chosen.0))
+        let amount = if let HowMuch::Exactly(Amount(amount)) = how_much { amount } else { Sats::MAX };
+        let action = Action::Withdraw { script, amount, max_fee: Sats::ZERO };
+        self.send(Order { action, is_all: matches!(how_much, HowMuch::All), max_fee, options }).await
     }
 
     pub(super) async fn transfer(&self, amount: Amount, to: Key, options: Options) -> anyhow::Result<()> {
@@ -94,7 +76,7 @@ impl Wallet {
                 self.check_that_a_rerun_finds_it(&records).await?;
             }
             let stored = self.stored_run(&order, &records).await?;
-            let reference = order.reference(records.account.key, stored)?;
+            let reference = self.reference_of(&order, &records, stored).await?;
             let request = match self.sign_order(&order, &records, &reference, stored).await {
                 Err(error) if explain(&error).is_final => {
                     drop(records);
@@ -132,10 +114,10 @@ impl Wallet {
         }
     }
 
-    /// A reference that the wallet makes up is only in the outbox of one key file. So just one of an account's keys may make any.
+    /// Only the outbox says whether a payment with a made-up reference has been shown as saved, and spenders come and go.
     async fn check_that_a_rerun_finds_it(&self, records: &Records) -> anyhow::Result<()> {
         let problem = if self.signer().await?.key() != records.account.key {
-            "a spender cannot use --new, since a rerun under another key would pay again"
+            "a spender cannot use --new, since it cannot tell its payment from another spender's"
         } else if !records.can_keep() {
             "the wallet cannot store a reference beside its key, since that folder is read-only"
         } else {
@@ -143,61 +125,6 @@ impl Wallet {
         };
         let advice = "Nothing was signed. Give the payment a --reference. If an earlier run has printed one, give that.";
         Err(advise(problem, advice).into())
-    }
-
-    /// Prices `action` at the node and [approves](Spend::approve) it. No request is filed or sent without this.
-    pub(super) async fn approve(
-        &self,
-        action: &Action,
-        funds: Option<Sats>,
-        consent: Consent,
-    ) -> anyhow::Result<()> {
-        // An advertisement's own producer carries it for free, so it needs no funds.
-        let funds = funds.filter(|_| !matches!(action, Action::Advertise { .. }));
-        let spend = Spend { funds, ..self.price(action).await? };
-        if funds.is_some() {
-            spend.check(consent)?;
-            self.check_allowance(spend.total()).await?;
-        }
-        Ok(spend.approve(consent)?)
-    }
-
-    pub(super) async fn price<'a>(&self, action: &'a Action) -> anyhow::Result<Spend<'a>> {
-        let api::Prices { transfer_fee, account_fee, .. } = self.first_status().await?.prices;
-        Ok(match action {
-            &Action::Withdraw { ref script, amount, .. } => {
-                let query = QuoteQuery { amount, address: api::address_of(script) };
-                let api::Quote { fee, prices, .. } =
-                    with_retries(async || self.node.quote(&query).await).await?;
-                // A backlog raises the price above the market's.
-                let market_fee = fee
-                    .0
-                    .saturating_mul(prices.base_rate.sat_per_kvb())
-                    .checked_div(prices.rate.sat_per_kvb());
-                Spend { market_fee: market_fee.map(Sats), ..Spend::of(action, fee) }
-            }
-            &Action::Transfer { to, .. } => {
-                let api::Balance { balance, nonce } =
-                    with_retries(async || self.node.account(to).await).await?.latest;
-                let is_new = balance == Sats::ZERO && nonce == 0;
-                Spend::of(
-                    action,
-                    if is_new { transfer_fee.saturating_add(account_fee) } else { transfer_fee },
-                )
-            }
-            Action::Advertise { .. } => Spend::of(action, account_fee),
-            // All above the least price counts as its fee, which needs consent if others have driven it far up.
-            &Action::Watch { watch, fee } => {
-                let amount = Sats(watch.addresses());
-                Spend {
-                    to: Payee::Reserve,
-                    amount,
-                    fee: fee.saturating_sub(amount),
-                    ..Spend::of(action, transfer_fee)
-                }
-            }
-            _ => Spend::of(action, transfer_fee),
-        })
     }
 
     /// Sends a stored request, lets other commands go on, and shows where it is.

@@ -1,8 +1,8 @@
-//! The one check that every command passes before it signs money away: who is paid, how much, and at what fee.
+//! Judging one signature by itself: who is paid, how much, and at what fee.
 
 use std::fmt;
 
-use api::ErrorCode;
+use api::{ErrorCode, Prices};
 use bitcoin::{Script, XOnlyPublicKey};
 use chain::Action;
 use primitives::{Bech32Key, Key, Sats};
@@ -10,9 +10,7 @@ use primitives::{Bech32Key, Key, Sats};
 use crate::amount::Amount;
 use crate::output::advise;
 
-/// A fee up to this is never questioned, so that a quiet market does not make a prompt payment look absurd.
-const SMALL_FEE: Sats = Sats(10_000);
-/// A larger fee needs consent if it is over this many times the market's.
+/// A fee above [`Prices::SMALL_FEE`] needs consent if it is over this many times the market's.
 const FAR_OVER: u64 = 10;
 /// So does any fee, or limit on one, above this. No request or reclaim costs a seventh of it at 1,000 sat/vB.
 const HUGE_FEE: Sats = Sats(1_000_000);
@@ -20,7 +18,7 @@ const HUGE_FEE: Sats = Sats(1_000_000);
 /// What the owner has agreed to beyond the usual.
 #[derive(Clone, Copy, Default, clap::Args)]
 pub(super) struct Consent {
-    /// Accept a fee that is far above the market's, or above the amount.
+    /// Accept a fee, or a limit on one, that is far above the market's, or above the amount.
     // It lets an urgent payment outbid a stale estimate; there is no gain to measure. It is off because such a fee is nearly
     // always a slip of the unit. Turn it on once you have read the fee that the refusal names. See journal/checks-on-spending.md.
     #[arg(long)]
@@ -135,26 +133,28 @@ impl<'a> Spend<'a> {
     }
 
     /// A withdrawal whose limit is below the present fee waits until it costs no more than that.
-    fn likely_fee(&self) -> Sats {
+    pub(super) fn likely_fee(&self) -> Sats {
         self.max_fee.map_or(self.fee, |limit| limit.min(self.fee))
     }
 
-    /// Why the fee looks like a mistake, if it does.
+    /// Why the fee looks like a mistake, if it does. A signature binds only the limit, so that is what counts.
     fn excess(&self) -> Option<String> {
-        let (fee, limit) = (self.likely_fee(), self.max_fee.unwrap_or(self.fee));
+        let fee = self.max_fee.unwrap_or(self.fee);
         let why = match self.market_fee {
-            _ if fee <= SMALL_FEE => None,
+            _ if fee <= Prices::SMALL_FEE => None,
             None => Some("is high, and there is no estimate of the market's to compare it with".into()),
             Some(market) if fee > market.saturating_mul(FAR_OVER) => {
                 Some(format!("is over {FAR_OVER} times the market's {market}"))
             }
-            Some(_) if matches!(self.to, Payee::Nobody) => None,
-            Some(_) => {
-                (fee > self.amount).then(|| format!("is more than the {} that would arrive", self.amount))
+            Some(_) if fee > self.amount && !matches!(self.to, Payee::Nobody) => {
+                Some(format!("is more than the {} that would arrive", self.amount))
             }
+            Some(_) => (fee > HUGE_FEE).then(|| format!("is over {}", Amount(HUGE_FEE))),
         };
-        why.map(|why| format!("a fee of {} {why}", Amount(fee)))
-            .or_else(|| (limit > HUGE_FEE).then(|| format!("that allows a fee of {}", Amount(limit))))
+        why.map(|why| match self.max_fee {
+            Some(_) => format!("that allows a fee of {}, which {why}", Amount(fee)),
+            None => format!("a fee of {} {why}", Amount(fee)),
+        })
     }
 }
 
@@ -219,8 +219,11 @@ mod tests {
             (5_000_000, 120_001, None, Some(12_000), true),
             (11_999, 12_000, None, Some(12_000), true),
             (500_000_000, 3_200_000, None, Some(3_200_000), true),
-            (5_000, 195, Some(1_000_000), Some(195), false),
-            (5_000, 195, Some(1_000_001), Some(195), true),
+            (5_000, 195, Some(10_000), Some(195), false),
+            (5_000_000, 195, Some(10_001), Some(195), true),
+            (11_999, 6_000, Some(12_000), Some(6_000), true),
+            (500_000_000, 500_000, Some(1_000_000), Some(500_000), false),
+            (500_000_000, 500_000, Some(1_000_001), Some(500_000), true),
             (5_000, 50_000, Some(400), Some(195), false),
         ] {
             let (max_fee, market_fee) = (max_fee.map(Sats), market_fee.map(Sats));

@@ -2,9 +2,9 @@
 
 use std::io;
 
-use api::{ClientError, ErrorCode, MAX_PAGE, PageQuery, Spender, SpenderQuery};
-use chain::{Request, RequestError};
-use primitives::{Bech32Key, Key, Sats, SecretKey};
+use api::{ErrorCode, MAX_PAGE, PageQuery, Spender, SpenderQuery};
+use chain::{Action, Request, RequestError};
+use primitives::{Bech32Key, Key, SecretKey};
 
 use crate::amount::Amount;
 use crate::output::{advise, table};
@@ -17,7 +17,10 @@ impl Wallet {
     pub(crate) async fn signer(&self) -> anyhow::Result<SecretKey> {
         match self.as_spender().await? {
             None => self.secret(),
-            Some(Spender { revoked: false, .. }) => self.key(),
+            Some(Spender { key, revoked: false, .. }) => {
+                self.note_as_spender(key.0, self.owner()?);
+                self.key()
+            }
             Some(Spender { key, .. }) => {
                 let what_to_do =
                     "Nothing was signed. Run the same command with another key; that pays nothing twice."
@@ -47,22 +50,20 @@ impl Wallet {
         }
     }
 
-    /// Fails if a spender is about to sign away more than its limit leaves. That signature would keep the reference and the money for a day.
-    pub(crate) async fn check_allowance(&self, cost: Sats) -> anyhow::Result<()> {
-        let (account, key) = (self.owner()?, self.signer().await?.key());
-        if key == account {
-            return Ok(());
-        }
-        match with_retries(async || self.node.spender(account, key, SpenderQuery { cost: Some(cost) }).await)
-            .await
-        {
-            Err(ClientError::Api(error)) if error.code == ErrorCode::OverLimit => {
-                let what_to_do =
-                    "Nothing was signed. Run the same command once it fits, or with another key.".into();
-                Err(api::Error { what_to_do, ..error }.into())
-            }
-            answer => Ok(answer.map(drop)?),
-        }
+    /// Fails if `request` is a recorded appointment that a later one has replaced, or whose spender is revoked. Its limit is history.
+    pub(crate) async fn check_that_it_holds(&self, request: &Request) -> anyhow::Result<()> {
+        let Action::Appoint { spender, daily_limit } = request.action else { return Ok(()) };
+        let (now, advice) = match self.spender(request.account, spender).await? {
+            Some(it) if it.revoked => ("is revoked".into(), "Make another key, and appoint that."),
+            Some(it) if it.daily_limit != daily_limit => (
+                format!("now has a daily limit of {}", Amount(it.daily_limit)),
+                "An appointment works only once. To change the limit, prepare and sign a new one.",
+            ),
+            _ => return Ok(()),
+        };
+        let problem =
+            format!("that appointment was recorded earlier, and the spender {} {now}", Bech32Key(spender));
+        Err(advise(problem, advice).into())
     }
 
     /// Whether the wallet can believe the terms of a request that a node has shown it. Anyone can sign one as a spender.

@@ -82,9 +82,16 @@ impl Wallet {
     }
 
     /// Given `--genesis`, now or earlier, fails unless the user's own Basalt server shows `vault` as the address of a set that forwards deposits.
+    /// Without that, only a node on this machine is believed. Any other could answer from a network that a thief has founded.
     pub(super) async fn check_vault(&self, vault: &Script) -> anyhow::Result<()> {
         let walk = self.walk.get_or_try_init(async || self.walk_to_the_tip().await);
-        if walk.await?.as_ref().is_some_and(|walk| !walk.forwards(vault)) {
+        let walk = walk.await?;
+        if walk.is_none() && !self.node.is_local() {
+            let problem = "the node is on another machine, and nothing shows that its deposit addresses are the vault's";
+            let what_to_do = "Give --genesis and --basalt, so that the wallet can check them. If the node is your own, you can also run this on its machine, or through an SSH tunnel.";
+            return Err(advise(problem, what_to_do).into());
+        }
+        if walk.as_ref().is_some_and(|walk| !walk.forwards(vault)) {
             let problem =
                 "your Basalt server does not show the node's signer set among those that forward deposits";
             let what_to_do = "Pay nothing to it. Unless your server is behind, do not use this node. Name another with --node.";

@@ -68,6 +68,11 @@ impl Client {
         reqwest::Url::parse(&self.url).is_ok_and(|url| crate::tls::is_exposed(&url))
     }
 
+    /// Whether the node is on this machine.
+    pub fn is_local(&self) -> bool {
+        reqwest::Url::parse(&self.url).is_ok_and(|url| crate::tls::is_local(&url))
+    }
+
     /// The same client, which from now on accepts no answer that is older than an earlier one. A node that is behind
     /// answers [`NotReady`](crate::ErrorCode::NotReady) instead. Clones, and clients made by [`at`](Self::at), share what they
     /// have seen.

@@ -7,11 +7,8 @@ use primitives::{Bech32Key, Key};
 
 use super::connection::Client;
 use super::error::Result;
-use super::pages::next_page;
+use super::pages::{Trail, next_page};
 use crate::{AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositsQuery, Page};
-
-/// How often a list of deposits may come back to an earlier page.
-const RESTARTS: usize = 20;
 
 impl Deposit {
     /// Appends the next `page` of an account's deposits to `list`. If the list has started over, the later entry of an output replaces the earlier.
@@ -50,8 +47,7 @@ impl Client {
         query: DepositsQuery,
         limit: usize,
     ) -> Result<Vec<Deposit>> {
-        let (mut deposits, mut from) = (Vec::new(), None);
-        let (mut followed, mut restarts_left) = (BTreeSet::new(), RESTARTS);
+        let (mut deposits, mut from, mut trail) = (Vec::new(), None, Trail::with_restarts());
         while deposits.len() < limit {
             let call =
                 || self.deposits_page(key, DepositsQuery { from, limit: Some(limit), ..query.clone() });
@@ -59,12 +55,9 @@ impl Client {
                 Err(error) if from.is_some() && error.code() == Some(crate::ErrorCode::Pruned) => break,
                 page => page?,
             };
+            trail.add(&page)?;
             Deposit::add_page(&mut deposits, page.items);
             let Some(next) = page.next else { break };
-            if !followed.insert(next) {
-                restarts_left = restarts_left.checked_sub(1).ok_or_else(crate::Error::repeated_page)?;
-                followed = BTreeSet::from([next]);
-            }
             from = Some(next);
         }
         deposits.truncate(limit);

@@ -19,3 +19,4 @@ pub use connection::{COOKIE_FILE, Client};
 pub use customers::FeedStream;
 pub use error::ClientError;
 pub use events::EventStream;
+pub use pages::Trail;

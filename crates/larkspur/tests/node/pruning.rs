@@ -98,7 +98,7 @@ async fn expect_no_denial(network: &Network, old: &chain::Request, key: Key, txi
 /// whoever took the last for paid would not refund it.
 async fn expect_no_false_advice(network: &Network, user: &tempfile::TempDir, new: &str) {
     for (words, succeeds, said) in [
-        ("wallet pay paid.csv --total 200000sat --yes --wait", false, "Give no row a new reference"),
+        ("wallet pay paid.csv --total 200000sat --yes --wait", false, "1 paid, 1 unknown"),
         ("wallet cancel-list paid.csv --yes --wait", false, "Give no row a new reference"),
         ("wallet pay cancelled.csv --total 100000sat --yes --wait", false, "tax is cancelled"),
         ("wallet cancel-list cancelled.csv --yes --wait", true, "tax is cancelled"),
@@ -192,7 +192,8 @@ async fn a_node_that_prunes_says_so_on_every_route_and_still_serves_a_wallet() {
     let is_paid = async { while !matches!(stream.next().await.unwrap().unwrap(), Event::Paid(_)) {} };
     let food = pay("food");
     expect(&tokio::join!(run(&network, PRUNER, &user, &food), is_paid).0, true, "paid");
-    assert_eq!(until(&network, ARCHIVE, |it| it.withdrawals.paid >= 4).await.withdrawals.recorded, 4);
+    let status = until(&network, ARCHIVE, |it| it.withdrawals.paid >= 5).await;
+    assert_eq!(status.withdrawals.recorded, 5, "the list's other row is paid, and nothing twice");
 
     network
         .cluster

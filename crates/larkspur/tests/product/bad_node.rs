@@ -232,3 +232,36 @@ async fn a_gateway_that_drops_the_heights_does_not_make_the_wallet_accuse_its_no
 
     assert!(succeeded && !said.contains("heights"), "{said}");
 }
+
+/// The unspecified address reaches this test's own node, and is not loopback.
+#[tokio::test]
+async fn a_node_on_another_machine_gives_no_deposit_address_that_the_wallet_cannot_check() {
+    let network = Network::running().await;
+    let remote = network.url("device-1").replace("127.0.0.1", "0.0.0.0");
+
+    for command in [&["deposit"][..], &["addresses", "1-5"]] {
+        let refusal =
+            network.run(&[&["wallet", "--node", &remote], command].concat()).await.expect_err(command[0]);
+        assert!(refusal.what_to_do.contains("--genesis"), "{refusal:?}");
+    }
+
+    network.run(&["wallet", "deposit", "--node", &remote, "--genesis", "genesis.json"]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_list_whose_every_page_has_a_new_cursor_and_nothing_else_is_given_up() {
+    let network = Network::running().await;
+    let cursor = std::sync::atomic::AtomicU64::new(1_000_000_000);
+    let endless = proxy::start(network.operator_url("device-1"), move |path, _, answer| {
+        if path.contains("/requests?") || path.contains("/deposits?") {
+            let next = cursor.fetch_sub(1, std::sync::atomic::Ordering::Relaxed);
+            (answer["items"], answer["next"]) = (serde_json::json!([]), next.into());
+        }
+    })
+    .await;
+
+    for command in [&["payments", "--saved", "0"][..], &["deposits"]] {
+        let refusal = network.run(&[&["wallet", "--node", &endless], command].concat()).await.unwrap_err();
+        assert!(refusal.message.contains("the same page"), "{command:?}: {refusal:?}");
+    }
+}

@@ -5,9 +5,11 @@ use std::fs;
 use api::ErrorCode;
 use serde_json::{Value, json};
 
-use crate::lists::{column, wallet, write_list};
-use crate::network::{Network, RECIPIENT, until};
-use crate::reruns::withdrawals_made;
+use crate::fates::outbox;
+use crate::lists::{column, list_of, wallet, write_list};
+use crate::network::{Network, RECIPIENT, TOTAL, until};
+use crate::proxy::{self, Loss};
+use crate::reruns::{MINERS, withdrawals_made};
 
 #[tokio::test]
 async fn without_a_prompt_a_list_needs_its_control_total() {
@@ -32,6 +34,82 @@ async fn without_a_prompt_a_list_needs_its_control_total() {
 
     wallet(&network, "pay list.csv --yes --wait --total 1.5btc").await.unwrap();
     assert_eq!(withdrawals_made(&network).await, 2);
+}
+
+/// A format with three decimals made this of 0.01249, 0.02351 and their sum.
+#[tokio::test]
+async fn the_files_own_total_confirms_no_list_for_a_script() {
+    let network = Network::running().await;
+    let rows = format!("a-1,{RECIPIENT},0.012\na-2,{RECIPIENT},0.024\nTotal,,0.036\n");
+    network.write("list.csv", &format!("reference,address,amount (BTC)\n{rows}"));
+
+    for command in ["pay list.csv --yes", "prepare list.csv --out unsigned.json"] {
+        let refusal = wallet(&network, command).await.expect_err(command);
+        assert!(refusal.message.contains("line 4") && refusal.what_to_do.contains("--total"), "{refusal:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_list_that_pays_out_the_whole_balance_can_be_cancelled() {
+    let mut network = Network::running().await;
+    MINERS.into_iter().for_each(|miner| network.kill(miner));
+    let half = 500_000_000 - wallet(&network, "quote 1btc @").await.unwrap()["fee"].as_u64().unwrap();
+    network.write("list.csv", &list_of(&format!("a-1,@,{half}\na-2,@,{half}")));
+    wallet(&network, "pay list.csv --total=# --yes").await.unwrap();
+    assert_eq!(wallet(&network, "balance").await.unwrap()["available"], 0);
+
+    wallet(&network, "prepare list.csv --cancel --out unsigned.json").await.unwrap();
+    wallet(&network, "cancel-list list.csv --yes").await.unwrap();
+
+    MINERS.into_iter().for_each(|miner| network.start(miner));
+    let rows = wallet(&network, "cancel-list list.csv --yes --wait").await.unwrap();
+    assert_eq!((column(&rows, "state"), withdrawals_made(&network).await), (json!(["saved", "saved"]), 0));
+}
+
+#[tokio::test]
+async fn the_rerun_of_a_cancellation_that_the_node_never_got_asks_about_no_single_row() {
+    let network = Network::running().await;
+    write_list(&network, 0..3, "");
+    let loss = |path: &str| if path.ends_with("/batch") { Loss::Call } else { Loss::Nothing };
+    let lossy = proxy::start_lossy(network.operator_url("device-1"), loss, |_, _, _| ()).await;
+    for (command, count) in [("pay", 3), ("cancel-list", 6)] {
+        until("it has signed", async || {
+            let words = ["wallet", command, "list.csv", TOTAL, "--yes", "--node", &lossy];
+            network.output(network.command(&words)).await;
+            (outbox(&network, "wallet.key").len() == count).then_some(())
+        })
+        .await;
+    }
+    let (asked, paths) = std::sync::mpsc::channel();
+    let note = move |path: &str| asked.send(path.to_owned()).map(|()| Loss::Nothing).unwrap();
+    let watched = proxy::start_lossy(network.operator_url("device-1"), note, |_, _, _| ()).await;
+
+    wallet(&network, &format!("cancel-list list.csv --yes --node {watched}")).await.unwrap();
+
+    assert_eq!(paths.try_iter().find(|it| it.contains("reference=")), None);
+}
+
+#[tokio::test]
+async fn a_file_that_has_each_payment_twice_is_shown_signed_and_reported_as_it_is_paid() {
+    let network = Network::running().await;
+    write_list(&network, 0..2, "");
+    let double = |file, list: &str| {
+        let mut contents: Value = serde_json::from_str(&network.read(file)).unwrap();
+        let list = contents.pointer_mut(list).unwrap().as_array_mut().unwrap();
+        list.extend(list.clone());
+        network.write(file, &contents.to_string());
+    };
+    wallet(&network, "prepare list.csv --total=# --out unsigned.json").await.unwrap();
+
+    double("unsigned.json", "/payments");
+    wallet(&network, "sign unsigned.json --yes --total 20001sat --out signed.json").await.unwrap();
+    double("signed.json", "");
+    let rows = wallet(&network, "submit signed.json").await.unwrap();
+
+    assert_eq!(column(&rows, "reference"), json!(["order-0", "order-1"]));
+    network.write("unsigned.json", &network.read("unsigned.json").replacen("10001", "20001", 1));
+    let refusal = wallet(&network, "sign unsigned.json --yes --out other.json").await.unwrap_err();
+    assert!(refusal.message.contains("order-1 twice"), "{refusal:?}");
 }
 
 #[tokio::test]
@@ -98,11 +176,11 @@ async fn a_whole_list_is_cancelled_but_for_the_rows_that_are_recorded() {
     wallet(&network, "withdraw 10000sat @ --reference order-0 --wait").await.unwrap();
     wallet(&network, "cancel --reference order-1 --wait").await.unwrap();
     write_list(&network, 2..4, "");
-    wallet(&network, "pay list.csv --yes --max-fee 1sat").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes --max-fee 1sat").await.unwrap();
     write_list(&network, 0..5, "");
     let states = async |command| {
         let (succeeded, said) = network
-            .output(network.command(&["wallet", command, "list.csv", "--yes", "--wait", "--json"]))
+            .output(network.command(&["wallet", command, "list.csv", TOTAL, "--yes", "--wait", "--json"]))
             .await;
         let rows: Value =
             serde_json::from_str(said.lines().find(|it| it.starts_with('[')).expect(&said)).unwrap();

@@ -8,11 +8,12 @@ use primitives::Height;
 use serde_json::Value;
 
 use crate::http::answer;
-use crate::network::{NODES, Network, Process, RECIPIENT, until};
+use crate::network::{NODES, Network, Process, RECIPIENT, TOTAL, until};
 use crate::proxy::{self, Loss};
 use crate::reruns::{MINERS, id_of, restore_elsewhere, withdrawals_made};
 
 pub(crate) const HELD: [&str; 2] = ["--max-fee", "1sat"];
+pub(crate) const ENOUGH: [&str; 2] = ["--max-fee", "9000sat"];
 pub(crate) const ELSEWHERE: [&str; 2] = ["--key", "restored.key"];
 
 pub(crate) async fn wallet(network: &Network, words: &[&[&str]]) -> Result<Value, api::Error> {
@@ -83,7 +84,7 @@ pub(crate) async fn lose(network: &Network, command: &[&str]) -> String {
 /// Writes a list of one row, and a signed file for it.
 pub(crate) async fn sign_rent(network: &Network) {
     network.write("list.csv", &format!("reference,address,amount\nrent,{RECIPIENT},1btc\nTotal,,1btc\n"));
-    wallet(network, &[&["prepare", "list.csv", "--out", "unsigned.json"]]).await.unwrap();
+    wallet(network, &[&["prepare", "list.csv", TOTAL, "--out", "unsigned.json"]]).await.unwrap();
     wallet(network, &[&["sign", "unsigned.json", "--out", "signed.json", "--yes"]]).await.unwrap();
 }
 
@@ -94,6 +95,15 @@ pub(crate) fn assert_names(outcome: Result<Value, api::Error>, id: &str) -> api:
     refusal
 }
 
+/// For a rerun with `--new` that races the seal. It goes on with the first payment until that is saved, and then fails.
+#[track_caller]
+pub(crate) fn assert_is_or_names(outcome: Result<Value, api::Error>, id: &str) {
+    match outcome {
+        Ok(status) => assert_eq!(id_of(&status), id, "it made a second payment"),
+        refusal => _ = assert_names(refusal, id),
+    }
+}
+
 #[tokio::test]
 async fn a_new_payment_that_every_node_has_forgotten_is_made_once_and_holds_up_no_other() {
     let mut network = Network::running().await;
@@ -102,7 +112,7 @@ async fn a_new_payment_that_every_node_has_forgotten_is_made_once_and_holds_up_n
 
     withdraw(&network, "2btc", &[&["--wait"]]).await.unwrap();
 
-    assert_eq!(withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap()["id"], held["id"]);
+    assert_eq!(withdraw(&network, "1btc", &[&ENOUGH, &["--wait"]]).await.unwrap()["id"], held["id"]);
     assert_eq!(withdrawals_made(&network).await, 2);
 }
 
@@ -114,15 +124,15 @@ async fn a_request_that_every_node_has_forgotten_keeps_its_reference_also_if_it_
     };
     let held = withdraw(&network, "1btc", &[&HELD, &["--reference", "single"]]).await.unwrap();
     network.write("list.csv", &list("row", "1btc"));
-    wallet(&network, &[&["pay", "list.csv", "--yes"], &HELD]).await.unwrap();
+    wallet(&network, &[&["pay", "list.csv", TOTAL, "--yes"], &HELD]).await.unwrap();
     let row = wallet(&network, &[&["status", "--reference", "row"]]).await.unwrap();
     restart_all(&mut network).await;
 
     for (reference, first) in [("single", &held), ("row", &row)] {
         assert_names(withdraw(&network, "2btc", &[&["--reference", reference]]).await, id_of(first));
         network.write("other.csv", &list(reference, "2btc"));
-        assert_names(wallet(&network, &[&["pay", "other.csv", "--yes"]]).await, id_of(first));
-        let again = withdraw(&network, "1btc", &[&["--reference", reference, "--wait"]]).await;
+        assert_names(wallet(&network, &[&["pay", "other.csv", TOTAL, "--yes"]]).await, id_of(first));
+        let again = withdraw(&network, "1btc", &[&ENOUGH, &["--reference", reference, "--wait"]]).await;
         assert_eq!(again.unwrap()["id"], first["id"]);
     }
 }
@@ -132,12 +142,12 @@ async fn a_request_that_is_held_up_or_forgotten_keeps_its_money() {
     let mut network = Network::running().await;
     restore_elsewhere(&network).await;
     network.write("list.csv", &format!("reference,address,amount\nsecond,{RECIPIENT},5btc\nTotal,,5btc\n"));
-    wallet(&network, &[&["prepare", "list.csv", "--out", "unsigned.json"]]).await.unwrap();
+    wallet(&network, &[&["prepare", "list.csv", TOTAL, "--out", "unsigned.json"]]).await.unwrap();
     wallet(&network, &[&["sign", "unsigned.json", "--out", "signed.json", "--yes"]]).await.unwrap();
     withdraw(&network, "6btc", &[&HELD, &["--reference", "first"]]).await.unwrap();
     let assert_all_are_refused = async |network: &Network, key: &[&str]| {
         for command in [
-            &["pay", "list.csv", "--yes"][..],
+            &["pay", "list.csv", TOTAL, "--yes"][..],
             &["submit", "signed.json"],
             &["withdraw", "5btc", RECIPIENT, "--new"],
             &["withdraw", "5btc", RECIPIENT, "--reference", "second"],
@@ -154,7 +164,7 @@ async fn a_request_that_is_held_up_or_forgotten_keeps_its_money() {
     assert_all_are_refused(&network, &[]).await;
 
     wallet(&network, &[&["cancel", "--reference", "first", "--wait"]]).await.unwrap();
-    wallet(&network, &[&["pay", "list.csv", "--yes"]]).await.unwrap();
+    wallet(&network, &[&["pay", "list.csv", TOTAL, "--yes"]]).await.unwrap();
 }
 
 #[tokio::test]
@@ -200,7 +210,7 @@ async fn a_request_that_never_arrived_is_neither_cancelled_nor_sent_at_the_cost_
 async fn withdrawing_all_shows_what_another_machine_made_of_it_under_the_same_reference() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
-    let all = ["withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--reference", "close"];
+    let all = ["withdraw", "all", RECIPIENT, "--max-fee", "5000sat", "--reference", "close"];
     lose(&network, &all).await;
     wallet(&network, &[&["deposit", "--faucet", "1btc"]]).await.unwrap();
     let made = wallet(&network, &[&all, &["--wait"], &ELSEWHERE]).await.unwrap();
@@ -438,7 +448,7 @@ async fn a_signed_file_is_refused_if_only_its_fees_would_take_a_held_payments_mo
     let network = Network::running().await;
     let rows = String::from_iter((0..20).map(|row| format!("row-{row},{RECIPIENT},10000sat\n")));
     network.write("list.csv", &format!("reference,address,amount\n{rows}Total,,200000sat\n"));
-    wallet(&network, &[&["prepare", "list.csv", "--out", "unsigned.json", "--allow-high-fee"]])
+    wallet(&network, &[&["prepare", "list.csv", TOTAL, "--out", "unsigned.json", "--allow-high-fee"]])
         .await
         .unwrap();
     let sign = ["sign", "unsigned.json", "--out", "signed.json", "--yes", "--allow-high-fee"];
@@ -507,7 +517,7 @@ async fn overtake(network: &Network, first: &[&str], second: &[&str]) -> (bool, 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_commands_at_once_do_not_take_the_same_money_or_the_same_reference() {
     let network = Network::running().await;
-    let list = ["pay", "list.csv", "--yes", "--max-fee", "1sat"];
+    let list = ["pay", "list.csv", TOTAL, "--yes", "--max-fee", "1sat"];
     for (round, (command, amount, other)) in [
         (&["withdraw", "6btc", RECIPIENT, "--reference", "row-0", "--max-fee", "1sat"][..], "6btc", "first"),
         (&list, "6btc", "second"),
@@ -575,4 +585,52 @@ async fn a_request_that_has_expired_is_not_repriced_with_the_money_of_a_later_on
     assert_eq!(refusal.code, ErrorCode::InsufficientBalance, "{refusal:?}");
     wallet(&network, &[&["cancel", "--reference", "wage", "--wait"]]).await.unwrap();
     wallet(&network, &[&["reprice", &rent, "--wait"]]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_new_payment_is_not_made_again_by_a_rerun_on_another_machine() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT, "--new"]).await;
+    assert_eq!(withdraw(&network, "1btc", &[&ELSEWHERE, &["--wait"]]).await.unwrap()["id"], lost);
+    let second = withdraw(&network, "1btc", &[&ELSEWHERE, &["--wait"]]).await.unwrap();
+    wallet(&network, &[&["status", &lost]]).await.unwrap();
+
+    for _ in 0..2 {
+        assert_names(withdraw(&network, "1btc", &[]).await, id_of(&second));
+    }
+
+    wallet(&network, &[&["status", id_of(&second)]]).await.unwrap();
+    withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap();
+    assert_eq!(withdrawals_made(&network).await, 3);
+}
+
+#[tokio::test]
+async fn a_watch_that_was_saved_after_its_command_had_failed_does_not_stand_in_for_the_next_sets() {
+    let network = Network::running().await;
+    let (node, watch) = (network.client("device-1"), ["watch", "1-5"]);
+    let first = lose(&network, &watch).await;
+    let signed = outbox(&network, "wallet.key").remove(0);
+    answer(async || node.submit(&signed).await).await.unwrap();
+    until("it is saved", async || node.request(signed.id()).await.ok()?.filter(|it| it.is_saved())).await;
+
+    let next = wallet(&network, &[&watch, &["--node", &after_a_handover(&network).await]]).await;
+
+    assert_ne!(next.unwrap()["id"], first);
+}
+
+#[tokio::test]
+async fn a_request_that_a_block_has_recorded_is_not_called_submitted() {
+    let mut network = Network::running().await;
+    network.kill_between_seals(["device-3", "device-4"]).await;
+    let request = withdraw(&network, "1btc", &[&["--reference", "rent"]]).await.unwrap();
+    network.until("device-1", "it is recorded", |status| status.withdrawals.recorded == 1).await;
+
+    let said = until("it answers", async || {
+        let (succeeded, said) = network.output(network.command(&["wallet", "status", id_of(&request)])).await;
+        Some(said).filter(|it| succeeded && it.contains("at depth"))
+    })
+    .await;
+
+    assert!(said.contains("only recorded") && !said.contains("only submitted"), "{said}");
 }

@@ -20,7 +20,7 @@ fn days(requests: &Value, since: u64) -> u64 {
 /// Prepares the list, lets `change` edit the unsigned file, and returns the requests of `NAME.signed`.
 async fn sign_list(network: &Network, name: &str, options: &str, change: impl Fn(&mut Value)) -> Value {
     let (unsigned, signed) = (format!("{name}.unsigned"), format!("{name}.signed"));
-    wallet(network, &format!("prepare list.csv --out {unsigned}{options}")).await.unwrap();
+    wallet(network, &format!("prepare list.csv --total=# --out {unsigned}{options}")).await.unwrap();
     let mut drafts = serde_json::from_str(&network.read(&unsigned)).unwrap();
     change(&mut drafts);
     network.write(&unsigned, &drafts.to_string());

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::exchange::restart_with_index;
 use crate::http::answer;
-use crate::network::{EMERGENCY_DELAY, NODES, Network, Pace, Process, RECIPIENT, repository, until};
+use crate::network::{EMERGENCY_DELAY, NODES, Network, Pace, Process, RECIPIENT, TOTAL, repository, until};
 use crate::reruns::{MINERS, id_of, restore_elsewhere, withdrawals_made};
 
 /// A list of these rows, whose amounts are in sat, and their total.
@@ -43,7 +43,8 @@ async fn each_row_is_paid_once_although_the_command_and_every_node_are_killed_an
     restore_elsewhere(&network).await;
     write_list(&network, 0..1_200, "");
     let start = |network: &Network, key: &str| {
-        let mut command = network.command(&["wallet", "pay", "list.csv", "--yes", "--wait", "--key", key]);
+        let mut command =
+            network.command(&["wallet", "pay", "list.csv", TOTAL, "--yes", "--wait", "--key", key]);
         Process::start(&mut command, &network.path(&format!("{key}.log")))
     };
     MINERS.into_iter().for_each(|miner| network.kill(miner));
@@ -83,7 +84,7 @@ async fn a_list_pays_nothing_if_one_row_is_wrong_or_its_owner_does_not_agree_and
         (format!("all,{RECIPIENT},1000000000"), "to spend"),
     ] {
         write_list(&network, 0..4, &row);
-        let refusal = wallet(&network, "pay list.csv --yes").await.expect_err(cause);
+        let refusal = wallet(&network, "pay list.csv --total=# --yes").await.expect_err(cause);
         assert!(refusal.message.contains(cause), "{refusal:?}");
     }
     write_list(&network, 0..4, "");
@@ -92,8 +93,9 @@ async fn a_list_pays_nothing_if_one_row_is_wrong_or_its_owner_does_not_agree_and
     assert!(said.contains("10003 sat, by 1 of them") && said.contains("did not agree"), "{said}");
     assert_eq!(wallet(&network, "status --reference order-3").await.unwrap_err().code, ErrorCode::NotFound);
 
-    let (succeeded, said) =
-        network.output(network.command(&["wallet", "pay", "list.csv", "--yes", "--wait", "--json"])).await;
+    let (succeeded, said) = network
+        .output(network.command(&["wallet", "pay", "list.csv", TOTAL, "--yes", "--wait", "--json"]))
+        .await;
 
     let rows: Value =
         serde_json::from_str(said.lines().find(|it| it.starts_with('[')).expect(&said)).unwrap();
@@ -114,7 +116,7 @@ async fn a_key_that_never_meets_a_node_pays_a_list_and_cancels_a_reference() {
     write_list(&network, 0..2, &format!("refill,{hot},5000000"));
 
     for (name, what, shown) in
-        [("list", "list.csv", "(5020001 sat)"), ("cancel", "--cancel --reference rent", "cancels")]
+        [("list", "list.csv --total=#", "(5020001 sat)"), ("cancel", "--cancel --reference rent", "cancels")]
     {
         let (unsigned, signed) = (format!("{name}.unsigned"), format!("{name}.signed"));
         wallet(&network, &format!("prepare {what} --account {account} --out {unsigned}")).await.unwrap();
@@ -152,7 +154,9 @@ async fn a_key_that_never_meets_a_node_pays_a_list_and_cancels_a_reference() {
             .unwrap_err()
             .cancelled
     );
-    wallet(&network, &format!("prepare list.csv --account {account} --out again.unsigned")).await.unwrap();
+    wallet(&network, &format!("prepare list.csv --total=# --account {account} --out again.unsigned"))
+        .await
+        .unwrap();
     wallet(&network, "sign again.unsigned --yes --key cold.key --out again.signed").await.unwrap();
     assert_eq!(wallet(&network, "submit again.signed").await.unwrap(), json!([]));
     assert_eq!(withdrawals_made(&network).await, 2);
@@ -164,7 +168,7 @@ async fn preparing_a_list_names_its_cancelled_row_and_fails_but_writes_the_other
     wallet(&network, "cancel --reference order-1 --wait").await.unwrap();
     write_list(&network, 0..3, "");
 
-    let refusal = wallet(&network, "prepare list.csv --out unsigned.json").await.unwrap_err();
+    let refusal = wallet(&network, "prepare list.csv --total=# --out unsigned.json").await.unwrap_err();
 
     assert!(refusal.message.starts_with("order-1 is cancelled"), "{refusal:?}");
     let unsigned: Value = serde_json::from_str(&network.read("unsigned.json")).unwrap();
@@ -176,10 +180,10 @@ async fn a_second_run_offers_its_higher_fee_for_rows_that_are_not_held_yet() {
     let mut network = Network::running().await;
     MINERS.into_iter().for_each(|miner| network.kill(miner));
     write_list(&network, 0..2, "");
-    let rows = wallet(&network, "pay list.csv --yes --max-fee 900sat").await.unwrap();
+    let rows = wallet(&network, "pay list.csv --total=# --yes --max-fee 900sat").await.unwrap();
     assert_eq!(column(&rows, "state"), json!(["submitted", "submitted"]));
 
-    wallet(&network, "pay list.csv --yes --max-fee 950sat").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes --max-fee 950sat").await.unwrap();
 
     assert_eq!(column(&wallet(&network, "payments").await.unwrap(), "max_fee"), json!([950, 950]));
 }
@@ -197,14 +201,23 @@ async fn a_list_reports_where_a_row_is_paid_after_a_reorg_that_came_while_it_wai
     wallet(&network, "withdraw 10000sat @ --reference order-0").await.unwrap();
     mine_payout(1).await;
     write_list(&network, 0..2, "");
-    let mut command =
-        network.command(&["wallet", "pay", "list.csv", "--yes", "--wait", "--max-fee", "1sat", "--json"]);
+    let mut command = network.command(&[
+        "wallet",
+        "pay",
+        "list.csv",
+        TOTAL,
+        "--yes",
+        "--wait",
+        "--max-fee",
+        "1sat",
+        "--json",
+    ]);
     let mut paying = Process::start(&mut command, &network.path("pay.log"));
     until("the first row is paid", async || network.read("pay.log").contains("1 paid").then_some(())).await;
 
     basalt.reorg(1).await.unwrap();
     network.until("device-1", "the payout is undone", |it| it.withdrawals.paid == 0).await;
-    wallet(&network, "withdraw 10001sat @ --reference order-1").await.unwrap();
+    wallet(&network, "withdraw 10001sat @ --reference order-1 --max-fee 9000sat").await.unwrap();
     mine_payout(2).await;
 
     assert!(paying.succeeds().await, "{}", network.read("pay.log"));
@@ -218,11 +231,11 @@ async fn a_list_reports_where_a_row_is_paid_after_a_reorg_that_came_while_it_wai
 async fn every_row_whose_reference_is_taken_is_named() {
     let network = Network::running().await;
     write_list(&network, 0..30, "");
-    wallet(&network, "pay list.csv --yes").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes").await.unwrap();
     network
         .write("list.csv", &list_of(&String::from_iter((0..30).map(|it| format!("order-{it},@,20000\n")))));
 
-    let refusal = wallet(&network, "pay list.csv --yes").await.unwrap_err().message;
+    let refusal = wallet(&network, "pay list.csv --total=# --yes").await.unwrap_err().message;
 
     let lines = Vec::from_iter(refusal.lines().filter_map(|it| it.split_once(':')).map(|it| it.0));
     assert_eq!(lines, Vec::from_iter((2..32).map(|line| format!("line {line}"))));
@@ -248,7 +261,7 @@ async fn an_accounts_requests_are_listed_whether_they_wait_are_recorded_or_are_s
     let saved = wallet(&network, "withdraw 1btc @ --reference saved --wait").await.unwrap();
     network.kill_between_seals(["device-3", "device-4"]).await;
     write_list(&network, 0..3, "");
-    wallet(&network, "pay list.csv --yes").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes").await.unwrap();
     let status =
         network.until("device-1", "they are recorded", |status| status.withdrawals.recorded == 4).await;
     network.until("device-1", "they are deep", |it| it.tip.height > status.tip.height.plus(20)).await;
@@ -348,7 +361,7 @@ async fn a_list_is_paid_with_a_key_whose_folder_cannot_be_written() {
     let said = until("the node answers", async || {
         let mut command = network.program("unshare");
         command.args(["--user", env!("CARGO_BIN_EXE_larkspur")]);
-        command.args("wallet pay list.csv --yes --json --key secrets/wallet.key".split(' '));
+        command.args("wallet pay list.csv --total=20001sat --yes --json --key secrets/wallet.key".split(' '));
         let (succeeded, said) = network.output(command).await;
         let error = serde_json::from_str::<api::Error>(said.lines().last().unwrap_or_default());
         assert!(succeeded || error.is_ok_and(|it| it.is_transient()), "{said}");
@@ -375,7 +388,9 @@ async fn a_list_is_paid_if_a_command_that_has_overtaken_it_has_left_enough() {
         has_asked().then_some(pay)
     })
     .await;
-    wallet(&network, "withdraw 3.995btc @ --reference rent --max-fee 0.009btc").await.unwrap();
+    wallet(&network, "withdraw 3.995btc @ --reference rent --max-fee 0.009btc --allow-high-fee")
+        .await
+        .unwrap();
 
     pay.stdin.take().unwrap().write_all(b"y\n").unwrap();
 

@@ -14,7 +14,7 @@ use serde_json::{Value, from_value, json};
 
 use crate::fates::{outbox, restart_all};
 use crate::http::answer;
-use crate::network::{Network, RECIPIENT, until};
+use crate::network::{Network, RECIPIENT, TOTAL, until};
 use crate::proxy::{self, Loss};
 
 const MACHINES: [&str; 3] = ["wallet.key", "second.key", "third.key"];
@@ -138,7 +138,7 @@ impl Story {
                     "list.csv",
                     &format!("reference,address,amount\n{reference},{RECIPIENT},{text}\nTotal,,{text}\n"),
                 );
-                self.run(machine, &[&["pay", "list.csv", "--yes"][..], &max_fee].concat()).await
+                self.run(machine, &[&["pay", "list.csv", TOTAL, "--yes"][..], &max_fee].concat()).await
             }
             Some(reference) => {
                 let withdraw = ["withdraw", &text, RECIPIENT, "--reference", reference];

@@ -17,6 +17,8 @@ pub(crate) const NODES: [&str; 7] =
 pub(crate) const RECIPIENT: &str = "bcrt1qzyg3zyg3zyg3zyg3zyg3zyg3zyg3zyg3lgth6c";
 /// Outlasts any test that does not mine its way there.
 pub(crate) const EMERGENCY_DELAY: u32 = 500;
+/// Stands for `--total` with the sum on the last line of the command's list.
+pub(crate) const TOTAL: &str = "--total=#";
 const CREDENTIAL: &str = "open sesame";
 
 /// Only a test that is going to fail waits this long.
@@ -349,8 +351,15 @@ impl Network {
 
     pub(crate) fn command(&self, arguments: &[&str]) -> Command {
         let mut command = self.program(env!("CARGO_BIN_EXE_larkspur"));
-        command.args(arguments);
         command
+            .args(arguments.iter().map(|&it| if it == TOTAL { self.total_of(arguments) } else { it.into() }));
+        command
+    }
+
+    fn total_of(&self, arguments: &[&str]) -> String {
+        let list = self.read(arguments.iter().find(|it| it.ends_with(".csv")).unwrap());
+        let total = list.trim_end().rsplit_once("Total,,").unwrap().1;
+        format!("--total={total}{}", if total.parse::<u64>().is_ok() { "sat" } else { "" })
     }
 
     /// Whether the command succeeded, and all that it printed.

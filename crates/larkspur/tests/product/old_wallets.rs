@@ -6,9 +6,9 @@ use chain::{Action, Request};
 use primitives::Sats;
 use serde_json::Value;
 
-use crate::fates::{ELSEWHERE, HELD, assert_names, lose, sign_rent, wallet, withdraw};
+use crate::fates::{ELSEWHERE, ENOUGH, HELD, assert_names, lose, sign_rent, wallet, withdraw};
 use crate::http::{answer, recipient};
-use crate::network::{Network, RECIPIENT, until};
+use crate::network::{Network, RECIPIENT, TOTAL, until};
 use crate::reruns::{id_of, restore_elsewhere, use_nonce, withdrawals_made};
 
 const RENT: [&str; 2] = ["--reference", "rent"];
@@ -59,7 +59,7 @@ async fn a_lost_payment_keeps_its_nonce_and_its_money_and_a_new_run_goes_on_with
     let refusal = withdraw(&network, "5btc", &[]).await.expect_err("it spent that money");
     assert_eq!(refusal.code, api::ErrorCode::InsufficientBalance);
 
-    assert_eq!(withdraw(&network, "6btc", &[&["--wait"]]).await.unwrap()["id"], first);
+    assert_eq!(withdraw(&network, "6btc", &[&ENOUGH, &["--wait"]]).await.unwrap()["id"], first);
     assert_eq!(withdrawals_made(&network).await, 1);
 }
 
@@ -115,7 +115,7 @@ async fn paying_or_cancelling_a_reference_spares_another_payment_that_has_taken_
     lost(&network, 0, "rent", 1).await;
     let other = held(&network, 0, "", 2).await;
 
-    assert_names(wallet(&network, &[&["pay", "list.csv", "--yes"]]).await, &other);
+    assert_names(wallet(&network, &[&["pay", "list.csv", TOTAL, "--yes"]]).await, &other);
     assert_names(wallet(&network, &[&["submit", "signed.json"]]).await, &other);
     wallet(&network, &[&["cancel", "--reference", "rent", "--wait"]]).await.unwrap();
 
@@ -150,7 +150,7 @@ async fn a_reference_whose_nonce_alone_was_cancelled_is_not_paid() {
     // Another payment makes the wallet put away all that has ended.
     for _ in 0..2 {
         assert!(withdraw(&network, "1btc", &[&RENT]).await.expect_err("it was paid").cancelled);
-        wallet(&network, &[&["pay", "list.csv", "--yes"]]).await.expect_err("it was paid");
+        wallet(&network, &[&["pay", "list.csv", TOTAL, "--yes"]]).await.expect_err("it was paid");
         withdraw(&network, "2btc", &[&["--reference", "wage"]]).await.unwrap();
     }
 }
@@ -244,7 +244,7 @@ async fn a_list_goes_on_with_a_row_that_waits_under_a_nonce() {
     let first = lost(&network, 0, "rent", 1).await;
     withdraw(&network, "1btc", &[&RENT, &HELD]).await.unwrap();
 
-    let rows = wallet(&network, &[&["pay", "list.csv", "--yes", "--wait"]]).await.unwrap();
+    let rows = wallet(&network, &[&["pay", "list.csv", TOTAL, "--yes", "--wait"], &ENOUGH]).await.unwrap();
 
     assert_eq!((id_of(&rows[0]), withdrawals_made(&network).await), (first.as_str(), 1));
 }

@@ -11,6 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::backup::restore;
+use crate::fates::{assert_is_or_names, assert_names};
 use crate::http::{answer, recipient};
 use crate::network::{NODES, Network, Process, RECIPIENT, until};
 
@@ -56,7 +57,7 @@ async fn a_withdrawal_that_came_to_wait_and_is_run_again_with_a_higher_maximum_f
     let (node, basalt) = (network.client("device-1"), network.basalt());
     let withdraw = async |network: &Network, max_fee: Sats| {
         let max_fee = format!("{}sat", max_fee.0);
-        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--max-fee", &max_fee]).await.unwrap()
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--max-fee", &max_fee]).await
     };
 
     // A payout posts a higher price, which the next Larkspur block brings in.
@@ -72,7 +73,7 @@ async fn a_withdrawal_that_came_to_wait_and_is_run_again_with_a_higher_maximum_f
     MINERS.into_iter().for_each(|miner| network.kill(miner));
     basalt.mine(chain::BURIED_DEPTH).await.unwrap();
     let quoted = answer(async || node.status().await).await.unwrap().prices.withdrawal_fee;
-    let first = withdraw(&network, quoted.saturating_mul(2)).await;
+    let first = withdraw(&network, quoted.saturating_mul(2)).await.unwrap();
     assert_eq!((&first["state"], &first["waiting"]), (&json!("submitted"), &Value::Null));
     // A miner that got the request before it had read those Basalt blocks would record it at the old price.
     let tip = basalt.rpc("getblockcount", json!([])).await.unwrap();
@@ -94,15 +95,15 @@ async fn a_withdrawal_that_came_to_wait_and_is_run_again_with_a_higher_maximum_f
         request(&node, &first["id"]).await.filter(|it| it.state > State::Submitted)
     })
     .await;
-    let again = withdraw(&network, Sats(90_000)).await;
+    let again = withdraw(&network, Sats(9_000)).await;
 
-    assert_eq!(again["id"], first["id"], "raising --max-fee made a second withdrawal");
+    assert_is_or_names(again, id_of(&first));
 }
 
 #[tokio::test]
 async fn withdrawing_all_is_one_withdrawal_although_it_is_interrupted_and_a_deposit_arrives() {
     let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--new", "--max-fee", "50000sat", "--wait"];
+    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--new", "--max-fee", "5000sat", "--wait"];
     answer(async || network.client("device-1").vault().await).await.unwrap();
     network.basalt().pause().await.unwrap();
     let first_run = Process::start(&mut network.command(&withdraw), &network.path("first-run.log"));
@@ -111,9 +112,11 @@ async fn withdrawing_all_is_one_withdrawal_although_it_is_interrupted_and_a_depo
     network.basalt().resume().await.unwrap();
     network.run(&["wallet", "deposit", "--faucet", "1btc"]).await.unwrap();
 
-    let again = network.run(&withdraw).await.unwrap();
+    let again = network.run(&withdraw).await;
 
-    assert_eq!(again["withdrawal"]["seq"], 0, "the interrupted command made a second withdrawal");
+    let first = network.run(&["wallet", "status", "0"]).await.unwrap();
+    assert_names(again, id_of(&first));
+    assert_eq!(withdrawals_made(&network).await, 1, "the interrupted command made a second withdrawal");
 }
 
 #[tokio::test]
@@ -160,7 +163,7 @@ async fn a_withdrawal_of_a_named_amount_does_not_pass_for_all_although_the_accou
 #[tokio::test]
 async fn withdrawing_all_under_one_reference_is_reported_as_made_by_a_restored_wallet_after_a_deposit() {
     let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--reference", "close"];
+    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "5000sat", "--reference", "close"];
     restore_elsewhere(&network).await;
     let first = network.run(&withdraw).await.unwrap();
     network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
@@ -174,11 +177,11 @@ async fn withdrawing_all_under_one_reference_is_reported_as_made_by_a_restored_w
 #[tokio::test]
 async fn withdrawing_all_under_one_reference_is_reported_as_made_although_it_was_repriced() {
     let mut network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--reference", "close"];
+    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "5000sat", "--reference", "close"];
     restore_elsewhere(&network).await;
     MINERS.into_iter().for_each(|miner| network.kill(miner));
     let first = network.run(&withdraw).await.unwrap();
-    network.run(&["wallet", "reprice", id_of(&first), "--max-fee", "60000sat"]).await.unwrap();
+    network.run(&["wallet", "reprice", id_of(&first), "--max-fee", "6000sat"]).await.unwrap();
     MINERS.into_iter().for_each(|miner| network.start(miner));
     network.run(&["wallet", "deposit", "--faucet", "1btc"]).await.unwrap();
     network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
@@ -216,7 +219,7 @@ async fn a_waiting_withdrawal_that_is_run_again_by_a_restored_wallet_is_paid_onc
     assert_eq!(status.unwrap().unwrap().waiting.unwrap().cause, WaitingCause::FeeTooLow);
 
     assert!(restore(&network, "restored.key", words["words"].as_str().unwrap()).await.0);
-    let again = withdraw("restored.key", "90000sat").await;
+    let again = withdraw("restored.key", "9000sat").await;
 
     assert_eq!(again["id"], first["id"], "it signed the waiting withdrawal a second time, under a new nonce");
 }
@@ -323,7 +326,7 @@ async fn a_wallet_that_was_used_on_another_network_can_withdraw_on_this_one() {
         new.run(&[&["wallet", "--key", key.to_str().unwrap()], arguments].concat()).await
     };
     let there = old
-        .run(&["wallet", "withdraw", "0.05btc", RECIPIENT, "--new", "--max-fee", "90000sat"])
+        .run(&["wallet", "withdraw", "0.05btc", RECIPIENT, "--new", "--max-fee", "9000sat"])
         .await
         .unwrap();
     on_new(&["deposit", "--faucet", "1btc"]).await.unwrap();

@@ -1,10 +1,10 @@
-//! Lists that a spreadsheet has saved again between two runs. With `--exact-references` a run signs what earlier releases did.
+//! Lists that a spreadsheet has saved again between two runs.
 
 use primitives::Bech32Key;
 
 use crate::exchange::restart_with_index;
 use crate::lists::{list_of, wallet};
-use crate::network::{NODES, Network};
+use crate::network::{NODES, Network, RECIPIENT};
 use crate::reruns::{restore_elsewhere, withdrawals_made};
 
 /// Every row pays the same amount to the same address.
@@ -16,8 +16,9 @@ fn write_list(network: &Network, references: impl IntoIterator<Item = impl ToStr
 /// What `pay` and `prepare` both say of the list, on a machine that has nothing but the key. One asks the first node, and one the second.
 async fn refusal(network: &Network) -> Vec<String> {
     let (account, node) = (Bech32Key(network.key("wallet")), network.url("device-2"));
-    let paying = wallet(network, "pay list.csv --yes --key restored.key").await.unwrap_err();
-    let preparing = format!("prepare list.csv --account {account} --out unsigned.json --node {node}");
+    let paying = wallet(network, "pay list.csv --total=# --yes --key restored.key").await.unwrap_err();
+    let preparing =
+        format!("prepare list.csv --total=# --account {account} --out unsigned.json --node {node}");
     assert_eq!(wallet(network, &preparing).await.unwrap_err().message, paying.message);
     paying.message.lines().map(|it| it.trim_end_matches('.').into()).collect()
 }
@@ -39,7 +40,7 @@ async fn a_new_reference_that_a_spreadsheet_would_rewrite_is_refused() {
     let marked = "line 6: the new reference #7 does not begin with a letter or a digit".into();
     assert_eq!(refusal(&network).await, [rewritable(4, "007"), rewritable(5, "JAN-01"), marked]);
 
-    wallet(&network, "pay list.csv --yes --wait --exact-references").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes --wait --exact-references").await.unwrap();
     assert_eq!(withdrawals_made(&network).await, 5);
 }
 
@@ -49,7 +50,7 @@ async fn a_row_that_is_called_a_total_is_not_paid_although_the_control_total_is_
     let network = Network::running().await;
     restore_elsewhere(&network).await;
     write_list(&network, ["a-1", "total-2"]);
-    wallet(&network, "pay list.csv --yes --wait").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes --wait").await.unwrap();
 
     for label in ["Total", "SUBTOTAL:"] {
         write_list(&network, ["a-1", label]);
@@ -67,7 +68,7 @@ async fn a_few_rewritten_rows_among_many_new_ones_stop_a_list_on_any_machine() {
     restore_elsewhere(&network).await;
     let old = ["001", &format!("{:064}", 2), "JAN-03", "false"].map(String::from);
     write_list(&network, &old);
-    wallet(&network, "pay list.csv --yes --wait --exact-references").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes --wait --exact-references").await.unwrap();
     wallet(&network, "cancel --reference 04 --wait").await.unwrap();
     let new = || (100..1_500).map(|it| it.to_string());
 
@@ -85,7 +86,7 @@ async fn a_few_rewritten_rows_among_many_new_ones_stop_a_list_on_any_machine() {
     );
 
     write_list(&network, new().chain(old));
-    wallet(&network, "pay list.csv --yes --wait --key restored.key").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes --wait --key restored.key").await.unwrap();
     assert_eq!(withdrawals_made(&network).await, 1_404);
 }
 
@@ -94,7 +95,7 @@ async fn a_row_that_waits_or_was_cancelled_is_not_paid_in_another_spelling() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
     write_list(&network, ["007", "008", "9.0", "+10"]);
-    wallet(&network, "pay list.csv --yes --max-fee 1sat --exact-references").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes --max-fee 1sat --exact-references").await.unwrap();
     wallet(&network, "cancel --reference 007 --wait").await.unwrap();
 
     write_list(&network, ["7", "8", "9", "10"]);
@@ -112,14 +113,67 @@ async fn a_row_that_waits_or_was_cancelled_is_not_paid_in_another_spelling() {
 async fn a_row_that_the_nodes_have_lost_is_paid_as_it_stands_and_in_no_other_spelling() {
     let mut network = Network::running().await;
     write_list(&network, ["007"]);
-    wallet(&network, "pay list.csv --yes --max-fee 1sat --exact-references").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes --max-fee 1sat --exact-references").await.unwrap();
     NODES.into_iter().for_each(|node| network.kill(node));
     NODES.into_iter().for_each(|node| network.start(node));
 
     write_list(&network, ["7"]);
-    assert_eq!(wallet(&network, "pay list.csv --yes").await.unwrap_err().message, lost_zeros(2, 7, "007"));
+    assert_eq!(
+        wallet(&network, "pay list.csv --total=# --yes").await.unwrap_err().message,
+        lost_zeros(2, 7, "007")
+    );
 
     write_list(&network, ["007"]);
-    wallet(&network, "pay list.csv --yes --wait").await.unwrap();
+    wallet(&network, "pay list.csv --total=# --yes --wait --max-fee 9000sat").await.unwrap();
     assert_eq!(withdrawals_made(&network).await, 1);
+}
+
+#[tokio::test]
+async fn no_flag_and_no_command_uses_the_twin_of_a_used_reference() {
+    let mut network = Network::running().await;
+    restart_with_index(&mut network, "device-1", true);
+    network.until("device-1", "it is ready", |status| status.reason.is_none()).await;
+    restore_elsewhere(&network).await;
+    let pay = "pay list.csv --total=# --yes --wait --exact-references --key restored.key";
+    write_list(&network, ["001", "order-2", "JAN-03"]);
+    wallet(&network, "pay list.csv --total=# --yes --wait --exact-references").await.unwrap();
+
+    write_list(&network, ["1", "Order-2", "2027/01/03", "FEB-03"]);
+    let refusal = wallet(&network, pay).await.unwrap_err().message;
+    let lines = Vec::from_iter(refusal.lines());
+    assert!(
+        matches!(lines[..], [a, b, c] if a.contains("001") && b.contains("order-2") && c.contains("JAN-03")),
+        "{refusal}"
+    );
+
+    // This node has no index.
+    let how = format!("--key restored.key --node {}", network.url("device-2"));
+    for (twin, used) in [("1", "001"), ("ORDER-2", "order-2")] {
+        for command in ["withdraw 10000sat @", "cancel"] {
+            let refusal =
+                wallet(&network, &format!("{command} --reference {twin} {how}")).await.expect_err(twin);
+            assert!(refusal.message.contains(used), "{refusal:?}");
+        }
+    }
+    assert_eq!(withdrawals_made(&network).await, 3);
+}
+
+#[tokio::test]
+async fn a_cell_that_has_moved_into_the_place_of_a_deleted_reference_pays_no_row_again() {
+    let network = Network::running().await;
+    let pay = async |end: &str| {
+        let rows = format!("{RECIPIENT},10000,1017,702\n{RECIPIENT},20000,{end}\n");
+        network.write("list.csv", &format!("address,amount (sat),reference,note\n{rows}"));
+        wallet(&network, "pay list.csv --total 30000sat --yes --wait --exact-references").await
+    };
+    pay("1018,703").await.unwrap();
+
+    let refusal = pay("703,").await.expect_err("it paid that row again");
+
+    assert!(
+        refusal.message.starts_with("line 3") && refusal.what_to_do.contains("first column"),
+        "{refusal:?}"
+    );
+    pay("1018,").await.expect("a reference that is in use is accepted as it stands");
+    assert_eq!(withdrawals_made(&network).await, 2);
 }

@@ -64,8 +64,10 @@ impl Exchange {
 
     /// Pays `list.csv`, and returns whether that succeeded and each row.
     async fn pay_list(&self, key: &str) -> (bool, Value) {
-        let command =
-            format!("wallet pay list.csv --yes --wait --json --key {key} --account {}", self.account);
+        let command = format!(
+            "wallet pay list.csv --total=# --yes --wait --json --key {key} --account {}",
+            self.account
+        );
         let (succeeded, said) =
             self.network.output(self.network.command(&Vec::from_iter(command.split(' ')))).await;
         (succeeded, serde_json::from_str(said.lines().find(|it| it.starts_with('[')).expect(&said)).unwrap())
@@ -163,8 +165,9 @@ async fn a_key_that_is_stolen_in_the_middle_of_a_payroll_costs_at_most_its_limit
     write_list(network, 0..40, "");
     assert!(exchange.pay_list("stolen.key").await.0);
     write_list(network, 0..100, "");
-    let payroll =
-        format!("wallet pay list.csv --yes --wait --max-fee 50sat --key stolen.key --account {account}");
+    let payroll = format!(
+        "wallet pay list.csv --total=# --yes --wait --max-fee 50sat --key stolen.key --account {account}"
+    );
     let mut payroll = Process::start(
         &mut network.command(&Vec::from_iter(payroll.split(' '))),
         &network.path("payroll.log"),
@@ -344,4 +347,86 @@ async fn a_payment_without_a_reference_is_not_made_twice_by_a_rerun_under_anothe
     assert!(rerun.unwrap_err().what_to_do.contains("--reference"));
     exchange.run(&format!("status {} --wait", first["id"].as_str().unwrap())).await.unwrap();
     assert_eq!(withdrawals_made(&exchange.network).await, 1);
+}
+
+#[tokio::test]
+async fn a_key_that_has_signed_for_an_account_signs_nothing_until_one_is_named() {
+    let exchange = Exchange::new().await;
+    let (network, hot) = (&exchange.network, exchange.new_key("hot").await);
+    exchange.appoint(hot, 1_000_000).await;
+    let as_deployed = network.read("hot.key");
+    exchange.run(&format!("transfer 90000sat {hot} --reference float --wait --key hot.key")).await.unwrap();
+    fs::copy(network.path("hot.key"), network.path("copy.key")).unwrap();
+    network.write("hot.key", &as_deployed);
+    write_list(network, 0..1, "");
+
+    for key in ["hot.key", "copy.key"] {
+        for command in [
+            "withdraw 9000sat @ --reference rent",
+            "pay list.csv --total=# --yes",
+            "cancel --reference rent",
+            "cancel-list list.csv --yes",
+            "watch 1-5",
+        ] {
+            let refusal = wallet(network, &format!("{command} --key {key}")).await.expect_err(command);
+            assert!(refusal.message.contains(&exchange.account.to_string()), "{refusal:?}");
+        }
+    }
+    wallet(network, &format!("withdraw 9000sat @ --reference rent --key hot.key --account {hot}"))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn a_row_over_the_limit_is_not_signed_and_keeps_no_money_from_smaller_payments() {
+    let exchange = Exchange::new().await;
+    let (network, hot) = (&exchange.network, exchange.new_key("hot").await);
+    exchange.appoint(hot, 500_000_000).await;
+    network.write(
+        "list.csv",
+        &list_of("large,@,900000000\nfirst,@,300000000\nsecond,@,250000000\nthird,@,9000"),
+    );
+
+    let (succeeded, rows) = exchange.pay_list("hot.key").await;
+
+    assert_eq!((succeeded, column(&rows, "state")), (false, json!(["refused", "paid", "refused", "paid"])));
+    assert_eq!(crate::fates::outbox(network, "hot.key"), []);
+}
+
+#[tokio::test]
+async fn an_appointment_that_no_longer_holds_is_not_reported_as_the_limit() {
+    let exchange = Exchange::new().await;
+    let hot = exchange.new_key("hot").await;
+    exchange.appoint(hot, 1_000).await;
+    exchange.appoint(hot, 50_000).await;
+
+    let refusal = exchange.submit(&format!("appoint-{hot}-1000")).await.expect_err("it showed the old limit");
+    assert!(refusal.message.contains("limit of 50000 sat"), "{refusal:?}");
+
+    exchange.sign(&format!("--revoke {hot}"), "revocation").await;
+    exchange.submit("revocation").await.unwrap();
+    assert!(exchange.submit(&format!("appoint-{hot}-50000")).await.unwrap_err().message.contains("revoked"));
+}
+
+#[tokio::test]
+async fn the_cold_key_signs_no_appointment_that_could_be_kept_for_later() {
+    let exchange = Exchange::new().await;
+    let (network, hot) = (&exchange.network, exchange.new_key("hot").await);
+    exchange.appoint(hot, 1_000).await;
+    exchange.run(&format!("prepare --appoint {hot} --daily-limit 50btc --out honest")).await.unwrap();
+    let sign = async |nonce: u64, out: &str, flags: &[&str]| {
+        network.write(
+            "shown",
+            &network.read("honest").replace(r#""nonce": 1"#, &format!(r#""nonce": {nonce}"#)),
+        );
+        let sign = ["wallet", "sign", "shown", "--yes", "--key", "cold.key", "--out", out];
+        let (succeeded, said) = network.output(network.command(&[&sign, flags].concat())).await;
+        assert!(said.contains(&format!("nonce        {nonce}")), "{said}");
+        succeeded
+    };
+
+    assert!(!sign(2, "ahead", &[]).await && !sign(2, "ahead", &["--nonce", "1"]).await);
+    assert!(sign(1, "due", &[]).await);
+    assert!(!sign(2, "spare", &[]).await, "a second copy would outlast the first");
+    assert!(sign(7, "confirmed", &["--nonce", "7"]).await);
 }

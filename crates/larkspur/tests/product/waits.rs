@@ -52,7 +52,7 @@ async fn the_wait_outlasts_a_strangers_dust_that_is_lost_in_the_vault() {
 }
 
 #[tokio::test]
-async fn a_program_that_waits_once_for_each_deposit_is_told_of_the_smaller_one_first() {
+async fn a_program_that_waits_once_for_each_deposit_is_told_of_the_first_one_first() {
     let network = with_basalt_paused().await;
     let node = network.client("device-1");
     let to = address(&node, network.key("wallet"), None).await.script;
@@ -68,7 +68,7 @@ async fn a_program_that_waits_once_for_each_deposit_is_told_of_the_smaller_one_f
     let watched = proxy::start(network.operator_url("device-1"), note).await;
     let pay_more = async {
         has_followed.changed().await.unwrap();
-        pay(&network, &[(&to, COIN + COIN)]).await;
+        pay(&network, &[(&to, COIN)]).await;
         network.basalt().resume().await.unwrap();
     };
 
@@ -175,6 +175,21 @@ async fn the_wait_for_a_named_amount_outlasts_a_strangers_payment_that_is_saved(
     has_said(&network, "waiting for a payment").await;
 
     reaches(&node, pay(&network, &[(&to, Sats(100_000))]).await, DepositState::Saved).await;
+
+    assert_it_reports_the_next_payment(&network, waiting).await;
+}
+
+#[tokio::test]
+async fn the_wait_for_a_named_amount_outlasts_a_larger_payment_and_one_to_a_customer() {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    let own = address(&node, network.key("wallet"), None).await.script;
+    let customers = network.run(&["wallet", "deposit", "--customer", "7"]).await.unwrap()["script"].take();
+    let waiting = start_waiting(&network, &network.operator_url("device-1")).await;
+
+    for payment in [(&own, COIN + COIN), (&serde_json::from_value(customers).unwrap(), COIN)] {
+        reaches(&node, pay(&network, &[payment]).await, DepositState::Saved).await;
+    }
 
     assert_it_reports_the_next_payment(&network, waiting).await;
 }

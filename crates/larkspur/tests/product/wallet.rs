@@ -6,6 +6,7 @@ use chain::Action;
 use primitives::Sats;
 use serde_json::{Value, from_value, json};
 
+use crate::fates::{assert_is_or_names, assert_names, outbox};
 use crate::http::{answer, recipient};
 use crate::network::{EMERGENCY_DELAY, Network, Process, RECIPIENT, repository, until};
 
@@ -84,7 +85,8 @@ async fn an_account_with_a_typo_or_without_a_checksum_is_refused_by_the_wallet_a
 }
 
 #[tokio::test]
-async fn a_withdrawal_that_is_interrupted_and_run_again_is_made_once() {
+async fn a_withdrawal_that_is_interrupted_once_it_is_saved_is_neither_made_again_nor_passed_off_as_the_next()
+{
     let network = Network::running().await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"];
     network.basalt().pause().await.unwrap();
@@ -94,8 +96,9 @@ async fn a_withdrawal_that_is_interrupted_and_run_again_is_made_once() {
     network.basalt().resume().await.unwrap();
 
     let elsewhere = network.url("producer-2").replace("http://", "");
-    let again = network.run(&[&withdraw[..], &["--node", &elsewhere]].concat()).await.unwrap();
-    assert_eq!((&again["state"], &again["withdrawal"]["seq"]), (&json!("paid"), &json!(0)));
+    let first = outbox(&network, "wallet.key").remove(0).id().to_string();
+    assert_names(network.run(&[&withdraw[..], &["--node", &elsewhere]].concat()).await, &first);
+    network.run(&["wallet", "status", &first, "--wait", "--node", &elsewhere]).await.unwrap();
 
     // Once its owner has seen it through, the same command means another withdrawal.
     assert_eq!(network.run(&withdraw).await.unwrap()["withdrawal"]["seq"], 1);
@@ -119,11 +122,11 @@ async fn a_withdrawal_that_was_refused_but_gets_through_later_is_not_made_again(
     wallet(&["deposit", "--faucet", "1btc"]).await.unwrap();
 
     // The node that refused the request has kept it, and passes it on now that it can be paid for.
-    let kept = crate::fates::outbox(&network, "new.key").remove(0);
+    let kept = outbox(&network, "new.key").remove(0);
     answer(async || network.client("device-1").submit(&kept).await).await.unwrap();
 
     assert!(refusal.what_to_do.contains(&format!("cancel {}", kept.id())), "{refusal:?}");
-    assert_eq!(wallet(&withdraw).await.unwrap()["id"], json!(kept.id()));
+    assert_is_or_names(wallet(&withdraw).await, &kept.id().to_string());
     assert_eq!(wallet(&["resend", &kept.id().to_string(), "--wait"]).await.unwrap()["state"], "paid");
 }
 
@@ -167,20 +170,20 @@ async fn a_waiting_withdrawal_that_is_repeated_with_a_higher_maximum_fee_is_repr
         let again = withdraw(&["--max-fee", still_too_low]).await;
         assert_eq!((&again["id"], &again["waiting"]["cause"]), (&first["id"], &json!("fee_too_low")));
     }
-    let paid = withdraw(&["--max-fee", "90000sat", "--wait"]).await;
+    let paid = withdraw(&["--max-fee", "9000sat", "--wait"]).await;
     assert_eq!((&paid["id"], &paid["state"]), (&first["id"], &json!("paid")));
 
     // This one is recorded behind its owner's back, as when the price falls, and only then repeated.
     let second = withdraw(&["--max-fee", "1sat"]).await;
     let (node, secret) =
         (network.client("device-1"), keyfile::read_one(&network.path("wallet.key")).unwrap());
-    let kept =
-        crate::fates::outbox(&network, "wallet.key").into_iter().find(|it| json!(it.id()) == second["id"]);
-    let action = Action::Withdraw { script: recipient(), amount: Sats(100_000_000), max_fee: Sats(80_000) };
+    let kept = outbox(&network, "wallet.key").into_iter().find(|it| json!(it.id()) == second["id"]);
+    let action = Action::Withdraw { script: recipient(), amount: Sats(100_000_000), max_fee: Sats(8_000) };
     let enough = kept.unwrap().signed_again(node.status().await.unwrap().genesis, &secret, action);
     answer(async || node.submit(&enough).await).await.unwrap();
     network.until("device-1", "it is recorded", |status| status.withdrawals.recorded == 2).await;
-    assert_eq!(withdraw(&["--max-fee", "90000sat"]).await["id"], second["id"]);
+    let again = crate::fates::withdraw(&network, "1btc", &[&["--max-fee", "9000sat"]]).await;
+    assert_is_or_names(again, second["id"].as_str().unwrap());
     wallet(&["status", second["id"].as_str().unwrap(), "--wait"]).await;
 
     // `reprice` keeps the reference, which still names that withdrawal after it is paid.
@@ -197,9 +200,9 @@ async fn a_withdrawal_that_was_on_its_way_but_is_not_recorded_is_repriced_by_a_h
     let withdraw = async |max_fee| {
         network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--max-fee", max_fee]).await.unwrap()
     };
-    let first = withdraw("80000sat").await;
+    let first = withdraw("8000sat").await;
     assert_eq!((&first["state"], &first["waiting"]), (&json!("submitted"), &Value::Null));
-    assert_eq!(withdraw("90000sat").await["id"], first["id"]);
+    assert_eq!(withdraw("9000sat").await["id"], first["id"]);
 }
 
 #[tokio::test]
@@ -304,9 +307,9 @@ async fn withdrawing_all_empties_the_account_once_and_a_maximum_fee_leaves_room(
 
     let credited = wallet(&["deposit", "--faucet", "1btc"]).await.unwrap()["balance"].as_u64().unwrap();
     let paid =
-        wallet(&["withdraw", "all", RECIPIENT, "--new", "--max-fee", "50000sat", "--wait"]).await.unwrap();
+        wallet(&["withdraw", "all", RECIPIENT, "--new", "--max-fee", "5000sat", "--wait"]).await.unwrap();
     let [amount, fee] = amount_and_fee(paid);
-    assert_eq!((amount, balance().await), (credited - 50_000, 50_000 - fee));
+    assert_eq!((amount, balance().await), (credited - 5_000, 5_000 - fee));
 }
 
 #[tokio::test]

@@ -11,7 +11,9 @@ use crate::{RECIPIENT, is_paid, payments, text};
 
 async fn wallet(network: &Released, name: &str, command: &[&str]) -> Result<Value, Value> {
     let key = format!("{name}.key");
-    let (succeeded, said) = network.run(&[&["wallet", "--key", &key], command, &["--wait"]].concat()).await;
+    // The release's open payments offer too little.
+    let how = ["--max-fee", "9000sat", "--wait"];
+    let (succeeded, said) = network.run(&[&["wallet", "--key", &key], command, &how].concat()).await;
     if succeeded { Ok(said) } else { Err(said) }
 }
 

@@ -23,10 +23,10 @@ impl Assent {
         self.yes
     }
 
-    /// Where nothing has stated a list's total, only a person can confirm it.
+    /// Unless the command line has stated a list's total, only a person can confirm it.
     pub(super) fn ask_about_list(self, question: &str, unconfirmed: Option<&str>) -> anyhow::Result<()> {
         if let Some(why) = unconfirmed.filter(|_| self.yes) {
-            let advice = "Nothing was signed. Give the sum of all rows from your own records with --total. If the list has no total, you can also end it with one, under the amounts.";
+            let advice = "Nothing was signed. Give the sum of all rows from your own records with --total.";
             return Err(advise(format!("{why}, and nobody is asked to confirm the total"), advice).into());
         }
         self.ask(question)

@@ -1,5 +1,6 @@
 //! Paying from a key that is never online: one wallet prepares a file, another signs it, and anyone submits the result.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -11,14 +12,15 @@ use serde_json::json;
 use super::assent::Assent;
 use super::mandate;
 use super::payment::Payment;
-use super::plan::{Fees, Purpose};
+use super::plan::Purpose;
 use super::report::report;
 use super::review::List;
 use super::sheet::{self, Row};
 use crate::amount::Amount;
+use crate::checkout::{Checked, Fees};
 use crate::files::{refuse_to_replace, text_of, write_new};
 use crate::output::{advise, table};
-use crate::spend::{Consent, Payee, Spend};
+use crate::spend::{Consent, Payee};
 use crate::{Wallet, names};
 
 #[derive(clap::Args)]
@@ -62,6 +64,9 @@ pub(crate) struct SignArgs {
     /// Sign only if the file's payments add up to this.
     #[arg(long, value_name = "AMOUNT")]
     total: Option<Amount>,
+    /// Sign an appointment only if it has this nonce. Take it from `next_nonce` in `balance --json`, on a machine that you trust.
+    #[arg(long, value_name = "N", conflicts_with = "total")]
+    nonce: Option<u64>,
     #[command(flatten)]
     assent: Assent,
     #[command(flatten)]
@@ -123,10 +128,11 @@ impl Wallet {
         if unconfirmed.is_some() && planned.iter().any(Payment::needs_funds) {
             Assent::of_a_person().ask_about_list("Is that total right?", unconfirmed.as_deref())?;
         }
-        let (open, others): (Vec<_>, Vec<_>) = planned.into_iter().partition(Payment::is_open);
-        let open = open.into_iter();
+        let (open, others): (Vec<_>, Vec<_>) = planned.into_iter().partition(|it| it.checked.is_some());
+        let draft =
+            |it: Payment| Some(Draft { action: it.checked?.action().clone(), reference: it.reference });
         let unsigned = Unsigned {
-            payments: open.map(|Payment { reference, action, .. }| Draft { reference, action }).collect(),
+            payments: open.into_iter().filter_map(draft).collect(),
             genesis: self.outbox().await?.network,
             account: Bech32Key(self.owner()?),
             last_height: self.last_height().await?.plus((args.days - 1) * DEFAULT_LIFETIME_BLOCKS),
@@ -145,11 +151,19 @@ impl Wallet {
                     advise("--total is for payments, and that file has none", "Nothing was signed.").into()
                 );
             }
-            return self.sign_mandate(mandate, args.assent, &args.out);
+            return self.sign_mandate(mandate, args.nonce, args.assent, &args.out);
         }
-        let unsigned: Unsigned = serde_json::from_str(&text)
+        if args.nonce.is_some() {
+            return Err(advise(
+                "--nonce is for an appointment, and that file has none",
+                "Nothing was signed.",
+            )
+            .into());
+        }
+        let mut unsigned: Unsigned = serde_json::from_str(&text)
             .with_context(|| format!("{} is not a file from `wallet prepare`", args.file.display()))?;
         let secret = self.key()?;
+        self.check_that_the_account_is_clear(None)?;
         if unsigned.account.0 != self.owner()? {
             let problem = format!(
                 "these payments are from {}, and {} holds another key or --account names another",
@@ -161,7 +175,9 @@ impl Wallet {
             );
         }
         refuse_to_replace(&args.out)?;
-        unsigned.payments.iter().try_for_each(|it| it.check(args.consent))?;
+        unsigned.payments = once_each(unsigned.payments, |it| (&it.reference, &it.action))?;
+        let checked: Vec<_> =
+            unsigned.payments.iter().map(|it| it.check(args.consent)).collect::<Result<_, _>>()?;
         unsigned.show()?;
         if secret.key() != unsigned.account.0 {
             eprintln!("as spender   {}", Bech32Key(secret.key()));
@@ -173,11 +189,12 @@ impl Wallet {
             })?;
         }
         args.assent.ask("Sign these payments?")?;
-        let Unsigned { genesis, account, last_height, payments } = unsigned;
-        let sign = |Draft { reference, action }| {
-            Request::sign_for(genesis, &secret, account.0, Once::Named { last_height }, action, reference)
-        };
-        let signed = Vec::from_iter(payments.into_iter().map(sign));
+        let Unsigned { genesis, account, last_height, .. } = unsigned;
+        if secret.key() != account.0 {
+            self.note_as_spender(secret.key(), account.0);
+        }
+        let sign = |it: Checked| it.sign(genesis, &secret, account.0, Once::Named { last_height });
+        let signed = Vec::from_iter(checked.into_iter().map(sign));
         self.write(
             &args.out,
             &signed,
@@ -211,11 +228,13 @@ impl Wallet {
             };
             return Err(advise(problem, "Nothing was sent.").into());
         }
+        let requests = once_each(requests, |it| (&it.reference, &it.action))?;
         let mut payments = Vec::from_iter(requests.into_iter().map(Payment::of));
         let records = self.records_for_signing().await?;
         self.survey(&records, &mut payments).await?.into_result()?;
-        let funds = self.funds_for(&records, &payments).await?;
-        let amount = self.cost_of(&payments).await?;
+        let funds = self.funds(&records, payments.iter().map(|it| (&it.reference, it.id))).await?;
+        let unpaid = payments.iter().filter(|it| it.needs_funds() && it.action.is_payment());
+        let amount = self.cost_of(unpaid.map(|it| &it.action)).await?;
         // The node itself refuses what the account cannot pay, but it sets nothing aside for requests that are held up or lost.
         if funds < amount && funds < records.account.available {
             let problem = format!(
@@ -237,6 +256,23 @@ impl Wallet {
     }
 }
 
+/// Drops what repeats an earlier item, as after two exports were merged. It fails if one reference names two different things.
+fn once_each<T>(items: Vec<T>, terms: fn(&T) -> (&Reference, &Action)) -> Result<Vec<T>, api::Error> {
+    let (mut seen, mut kept) = (BTreeMap::new(), Vec::new());
+    for item in items {
+        let (reference, action) = terms(&item);
+        match seen.insert(reference.to_string(), action.clone()) {
+            None => kept.push(item),
+            Some(first) if first == *action => {}
+            Some(_) => {
+                let problem = format!("the file has the reference {reference} twice, with different terms");
+                return Err(advise(problem, "Nothing was signed or sent. Prepare the list again."));
+            }
+        }
+    }
+    Ok(kept)
+}
+
 /// It fails if a payment that `prepare` has left out is not made either, since no later step will hear of it.
 fn left_out(payments: &[Payment]) -> Result<(), api::Error> {
     let why = |it: &Payment| {
@@ -251,17 +287,8 @@ fn left_out(payments: &[Payment]) -> Result<(), api::Error> {
 }
 
 impl Draft {
-    /// The chain sets the fee, so only its limit can be judged here.
-    pub(super) fn check(&self, consent: Consent) -> Result<(), api::Error> {
-        let checked = match self.action {
-            Action::Withdraw { .. } | Action::Transfer { .. } | Action::Cancel
-                if !self.reference.is_empty() =>
-            {
-                Spend::of(&self.action, Sats::ZERO).check(consent)
-            }
-            _ => Err(advise(chain::RequestError::CannotBeNamed, "Nothing was signed.")),
-        };
-        checked
+    pub(super) fn check(&self, consent: Consent) -> Result<Checked, api::Error> {
+        Checked::offline(self.reference.clone(), self.action.clone(), consent)
             .map_err(|it| api::Error { message: format!("payment {}: {}", self.reference, it.message), ..it })
     }
 }

@@ -8,6 +8,7 @@ use primitives::{Bech32Key, GenesisHash};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::appointments::Appointments;
 use super::assent::Assent;
 use crate::amount::Amount;
 use crate::files::{refuse_to_replace, write_new};
@@ -83,7 +84,14 @@ impl Wallet {
     }
 
     /// It calls no node.
-    pub(super) fn sign_mandate(&self, mandate: Mandate, assent: Assent, out: &Path) -> anyhow::Result<()> {
+    pub(super) fn sign_mandate(
+        &self,
+        mandate: Mandate,
+        confirmed: Option<u64>,
+        assent: Assent,
+        out: &Path,
+    ) -> anyhow::Result<()> {
+        self.check_that_the_account_is_clear(None)?;
         let (Mandate { genesis, account, nonce, action }, secret) = (mandate, self.secret()?);
         if account.0 != secret.key() {
             let problem = format!("this is for {account}, and {} holds another key", self.key_file.display());
@@ -105,12 +113,16 @@ impl Wallet {
         for (label, text) in [
             vec![("account", account.to_string()), ("network", genesis.to_string())],
             terms_of_mandate(&action),
+            Vec::from_iter(nonce.map(|it| ("nonce", it.to_string()))),
         ]
         .concat()
         {
             eprintln!("{label:13}{text}");
         }
+        let appointments = Appointments::of(&self.key_file, genesis, account.0)?;
+        appointments.check(&request, confirmed)?;
         assent.ask("Sign this?")?;
+        appointments.add(&request)?;
         let next = match request.is_revocation() {
             true => {
                 "Whoever has that file can revoke the spender with `larkspur wallet submit`, at any time."

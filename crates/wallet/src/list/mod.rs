@@ -1,5 +1,6 @@
 //! Paying many payments at once. Each is a named request, so the chain is the only record that a second run needs.
 
+mod appointments;
 mod assent;
 mod cold;
 mod delivery;
@@ -8,7 +9,6 @@ pub(super) mod fuzzing;
 mod mandate;
 mod payment;
 mod plan;
-mod problems;
 mod references;
 mod report;
 mod review;
@@ -23,11 +23,11 @@ use self::assent::Assent;
 pub(super) use self::cold::{PrepareArgs, SignArgs, SubmitArgs};
 use self::payment::Payment;
 pub(super) use self::payment::standing;
-use self::plan::{Fees, Purpose};
+use self::plan::Purpose;
 use self::review::List;
-pub(super) use self::spelling::could_rewrite;
+pub(super) use self::spelling::{could_rewrite, is_digits};
 use super::Wallet;
-use super::spend::check_funds;
+use super::checkout::Fees;
 
 #[derive(clap::Args)]
 pub(super) struct PayArgs {
@@ -72,9 +72,10 @@ impl Wallet {
             };
             if args.assent.is_given() {
                 ask()?;
-            } else if self.unlocked(&mut records, ask).await? && matches!(purpose, Purpose::Pay(_)) {
-                self.survey(&records, &mut payments).await?.into_result()?;
-                check_funds(self.cost_of(&payments).await?, self.funds_for(&records, &payments).await?)?;
+            } else if self.unlocked(&mut records, ask).await?
+                && let Purpose::Pay(fees) = purpose
+            {
+                self.check_again(&records, &mut payments, fees).await?;
             }
         }
         let (network, named) =
@@ -82,10 +83,8 @@ impl Wallet {
         for it in payments.iter_mut().filter(|it| it.is_open()) {
             let (account, nonce) = (records.account.key, it.signed.as_ref().and_then(Request::nonce));
             // A spender can only pass on what the account's own key has signed with a nonce.
-            if nonce.is_none() || secret.key() == account {
-                let (once, action) = (nonce.map_or(named, Once::Nonce), it.action.clone());
-                it.signed =
-                    Some(Request::sign_for(network, &secret, account, once, action, it.reference.clone()));
+            if let Some(checked) = it.checked.take().filter(|_| nonce.is_none() || secret.key() == account) {
+                it.signed = Some(checked.sign(network, &secret, account, nonce.map_or(named, Once::Nonce)));
             }
         }
         self.deliver_all(&mut payments, records, args.wait).await

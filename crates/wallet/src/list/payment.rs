@@ -5,6 +5,7 @@ use chain::{Action, BURIED_DEPTH, Reference, Request};
 use primitives::{Key, RequestId};
 
 use super::sheet::Row;
+use crate::checkout::{self, Checked};
 use crate::follow::is_done;
 use crate::output::advise;
 
@@ -15,6 +16,9 @@ pub(super) struct Payment {
     pub(super) action: Action,
     /// That of the named request, unless one with a nonce has made the payment already.
     pub(super) id: RequestId,
+    /// The payment that it stops, if it is the cancellation of a row.
+    pub(super) stops: Option<Action>,
+    pub(super) checked: Option<Checked>,
     pub(super) signed: Option<Request>,
     /// Whether neither the node nor the outbox knows its reference.
     pub(super) is_new: bool,
@@ -34,6 +38,8 @@ impl Payment {
             reference,
             action,
             id,
+            stops: None,
+            checked: None,
             signed: None,
             is_new: false,
             is_sent: false,
@@ -54,7 +60,16 @@ impl Payment {
         let row = Row { line: self.line, reference: self.reference.clone(), action: Action::Cancel };
         let too_late = || advise("it is too late to cancel, since a block has recorded the payment", "");
         let is_made = self.action != Action::Cancel && self.is_recorded();
-        Self { refusal: is_made.then(too_late), ..Self::new(account, row) }
+        // A deleted block has used its reference, and the node no longer knows what for.
+        let is_unknown = self.refusal.clone().filter(|it| it.code == ErrorCode::Pruned);
+        let refusal = is_made.then(too_late).or(is_unknown);
+        Self { stops: Some(self.action.clone()), refusal, ..Self::new(account, row) }
+    }
+
+    pub(super) fn row(&self) -> checkout::Row<'_> {
+        let Self { line, ref reference, ref action, id, .. } = *self;
+        let subject = self.stops.as_ref().unwrap_or(action);
+        checkout::Row { line, reference, action, subject, id, status: self.status.as_ref() }
     }
 
     /// Takes in what the node says of it. What waits there may be an earlier run's signature, which offers less, and a reorg or a
@@ -67,7 +82,7 @@ impl Payment {
         self.is_sent = self.is_recorded() || is_as_sent;
     }
 
-    /// Whether the node has refused it for its spender's limit. It may not fit for a day, which is for another run.
+    /// Whether it is refused for its spender's limit. It may not fit for a day, which is for another run.
     pub(super) fn is_over_limit(&self) -> bool {
         self.refusal.as_ref().is_some_and(|it| it.code == ErrorCode::OverLimit)
     }
@@ -101,13 +116,14 @@ impl Payment {
 
     /// Whether the account's available balance has yet to pay for it.
     pub(super) fn needs_funds(&self) -> bool {
-        self.is_open() && (self.status.is_none() || self.is_held_up())
+        self.is_open() && !self.is_over_limit() && (self.status.is_none() || self.is_held_up())
     }
 
     pub(super) fn standing(&self) -> &'static str {
         match (&self.refusal, &self.status) {
             (Some(refusal), _) if refusal.cancelled => "cancelled",
             (Some(_), _) if self.is_taken => "taken",
+            (Some(refusal), _) if refusal.code == ErrorCode::Pruned => "unknown",
             (Some(refusal), _) if !refusal.is_transient() => "refused",
             (_, None) => "unsent",
             (_, Some(status)) => standing(status),

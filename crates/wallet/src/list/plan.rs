@@ -1,35 +1,20 @@
-//! Checking every payment of a list against the node, before anything is signed.
-
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+//! Learning where each row of a list stands, and having the open ones [checked](crate::checkout).
 
 use api::{ErrorCode, MAX_PAGE};
 use chain::Action;
-use primitives::{Key, Sats};
+use primitives::Sats;
 
 use super::payment::Payment;
-use super::problems::Problems;
+use super::references::check_new_references;
 use super::report::tally;
 use super::review::List;
+use crate::Wallet;
 use crate::amount::Amount;
-use crate::fate::{Use, asks_for, cancelled, old_use, taken_by};
+use crate::checkout::{Bill, Fees, Source};
+use crate::fate::{Use, asks_for, cancelled, old_use, taken_by, will_be_cancelled};
+use crate::problems::Problems;
 use crate::progress::Progress;
 use crate::records::Records;
-use crate::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
-use crate::{Wallet, with_retries};
-
-/// The chain's fee and the market's. They depend only on the length of the script, or on whether the account exists.
-type Prices = BTreeMap<(usize, Option<Key>), (Sats, Option<Sats>)>;
-
-/// What the owner will pay in fees.
-#[derive(Clone, Copy, Default, clap::Args)]
-pub(super) struct Fees {
-    /// The most that each withdrawal may be charged. The default is twice the present fee. To raise it, run the command again.
-    #[arg(long, value_name = "AMOUNT")]
-    pub(super) max_fee: Option<Amount>,
-    #[command(flatten)]
-    consent: Consent,
-}
 
 /// What to do with the rows of a list.
 #[derive(Clone, Copy)]
@@ -41,9 +26,9 @@ pub(super) enum Purpose {
 /// Such a row is no mistake to correct. The node cannot tell whether it was paid, or its reference names another payment.
 fn used_long_ago(Payment { reference, .. }: &Payment) -> api::Error {
     let message = format!(
-        "a block that this node has pruned has used the reference {reference}, so that row may well be paid"
+        "a block that this node has pruned has used the reference {reference}, so that row may well be paid. Give no row a new reference for that, and refund none. Ask a node that keeps all blocks"
     );
-    let what_to_do = "This run has signed nothing. Give no row a new reference, and refund none. Run the same command with a node that keeps all blocks.";
+    let what_to_do = "Give it no new reference, and do not refund it. Ask a node that keeps all blocks.";
     api::Error { what_to_do: what_to_do.into(), ..api::Error::new(ErrorCode::Pruned, message) }
 }
 
@@ -55,12 +40,10 @@ impl Wallet {
         list: List,
         purpose: Purpose,
     ) -> anyhow::Result<Vec<Payment>> {
-        let mut payments =
-            Vec::from_iter(list.rows.into_iter().map(|row| Payment::new(records.account.key, row)));
+        let List { rows, source, is_exact, moved, .. } = list;
+        let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(records.account.key, row)));
         let mut problems = self.survey(records, &mut payments).await?;
-        if !list.is_exact {
-            self.check_new_references(records, &payments, &mut problems).await?;
-        }
+        check_new_references(&payments, is_exact, &moved, &mut problems);
         let (fees, label) = match purpose {
             Purpose::Pay(fees) => (fees, "to pay"),
             Purpose::Cancel => {
@@ -70,29 +53,48 @@ impl Wallet {
                 (Fees::default(), "to cancel")
             }
         };
-        self.rule_out_vaults(&payments, problems).await?;
-        let (fee, max_fee) = self.price_all(&mut payments, fees).await?;
+        let rows = Vec::from_iter(payments.iter().filter(|it| it.is_open()).map(Payment::row));
+        let Bill { rows, fees, most_fees, funds } =
+            self.check(records, &rows, source, fees, problems).await?;
+        for (payment, row) in payments.iter_mut().filter(|it| it.is_open()).zip(rows) {
+            match row {
+                Ok(checked) => payment.checked = Some(checked),
+                Err(refusal) => payment.refusal = Some(refusal),
+            }
+        }
 
         let new = Vec::from_iter(payments.iter().filter(|it| it.needs_funds()));
         let amount = new.iter().map(|it| it.action.amount()).fold(Sats::ZERO, Sats::saturating_add);
-        let funds = self.funds_for(records, &payments).await?;
-        if !new.is_empty() {
-            check_funds(amount.saturating_add(fee), funds)?;
-        }
         eprintln!("the list   {}", tally(&payments));
         let by = if amount == Sats::ZERO { String::new() } else { format!("{}, by ", Amount(amount)) };
         eprintln!("{label:11}{by}{} of them", new.len());
-        eprintln!("fees       {} now, and at most {}", Amount(fee), Amount(max_fee));
-        eprintln!("available  {}", Amount(funds));
+        eprintln!("fees       {} now, and at most {}", Amount(fees), Amount(most_fees));
+        if let Some(funds) = funds {
+            eprintln!("available  {}", Amount(funds));
+        }
         if let Some(spender) = self.as_spender().await? {
             eprintln!("limit      {} is left of this spender's daily limit", Amount(spender.available));
         }
         Ok(payments)
     }
 
-    pub(super) async fn funds_for(&self, records: &Records, payments: &[Payment]) -> anyhow::Result<Sats> {
-        let own = BTreeSet::from_iter(payments.iter().map(|it| it.reference.key(records.account.key)));
-        self.funds(records, |it, _| own.contains(&it.key(records.account.key))).await
+    /// For when another command has signed something while the owner was asked. The fee limits stay those that were shown.
+    pub(super) async fn check_again(
+        &self,
+        records: &Records,
+        payments: &mut [Payment],
+        fees: Fees,
+    ) -> anyhow::Result<()> {
+        let problems = self.survey(records, payments).await?;
+        let is_due = |it: &Payment| it.is_open() && it.checked.is_some();
+        let rows = Vec::from_iter(payments.iter().filter(|it| is_due(it)).map(Payment::row));
+        let bill = self.check(records, &rows, Source::File, fees, problems).await?;
+        for (payment, row) in payments.iter_mut().filter(|it| is_due(it)).zip(bill.rows) {
+            if let Err(refusal) = row {
+                (payment.checked, payment.refusal) = (None, Some(refusal));
+            }
+        }
+        Ok(())
     }
 
     /// Learns where each payment stands. Returns the rows whose reference names some other payment.
@@ -113,8 +115,16 @@ impl Wallet {
             self.look_up(made.collect()).await?;
             let lost = batch.iter_mut().zip(&used).filter(|(it, is_used)| **is_used && it.status.is_none());
             self.note_cancelled(records, lost.map(|(payment, _)| payment).collect()).await?;
+            for (payment, _) in
+                batch.iter_mut().zip(&used).filter(|it| !it.1 && it.0.action != Action::Cancel)
+            {
+                let id = Action::Cancel.named_id(records.account.key, &payment.reference);
+                if records.valid(id).is_some() {
+                    payment.refusal = Some(will_be_cancelled(&payment.reference, id));
+                }
+            }
             let is_unknown =
-                |it: &Payment| it.status.is_none() && !it.refusal.as_ref().is_some_and(|it| it.cancelled);
+                |it: &Payment| it.status.is_none() && it.refusal.as_ref().is_none_or(|it| it.retryable);
             for (payment, is_used) in batch.iter_mut().zip(used).filter(|(it, _)| is_unknown(it)) {
                 if !is_used
                     && records.with_reference(&payment.reference).all(|it| it.request.id() == payment.id)
@@ -127,9 +137,10 @@ impl Wallet {
                     problems.add(payment.line, format!("the reference {} {why}", payment.reference));
                 } else if let Some(conflict) = self.meet_rival(records, payment).await? {
                     if conflict.code == ErrorCode::ReferenceUsed {
-                        return Err(used_long_ago(payment).into());
+                        payment.refusal = Some(used_long_ago(payment));
+                    } else {
+                        problems.add(payment.line, conflict.message);
                     }
-                    problems.add(payment.line, conflict.message);
                 }
             }
         }
@@ -150,13 +161,17 @@ impl Wallet {
         Ok(problems)
     }
 
-    /// Finds in one call those whose references are cancelled, since a thief can cancel a whole list.
+    /// Finds in one call those whose references are cancelled or about to be, since a thief can cancel a whole list.
     async fn note_cancelled(&self, records: &Records, mut payments: Vec<&mut Payment>) -> anyhow::Result<()> {
         payments.retain(|it| it.action != Action::Cancel);
         let ids = payments.iter().map(|it| Action::Cancel.named_id(records.account.key, &it.reference));
         for (status, payment) in self.statuses(ids).await?.0.into_iter().zip(payments) {
-            if status.is_some_and(|it| it.is_saved()) {
-                payment.refusal = Some(cancelled(&payment.reference, true));
+            match status {
+                Some(it) if it.is_saved() => payment.refusal = Some(cancelled(&payment.reference, true)),
+                Some(it) if it.waiting.is_none() => {
+                    payment.refusal = Some(will_be_cancelled(&payment.reference, it.id))
+                }
+                _ => {}
             }
         }
         Ok(())
@@ -230,80 +245,5 @@ impl Wallet {
             }
         }
         Ok(())
-    }
-
-    /// It fails if it finds one, or there are `problems` already.
-    async fn rule_out_vaults(&self, payments: &[Payment], mut problems: Problems) -> anyhow::Result<()> {
-        let taproot = Vec::from_iter(payments.iter().filter_map(|it| match &it.action {
-            Action::Withdraw { script, .. } if it.needs_funds() && script.is_p2tr() => {
-                Some((it.line, script))
-            }
-            _ => None,
-        }));
-        if !taproot.is_empty() {
-            let sets = with_retries(async || self.node.working_committees().await).await?;
-            let vaults = BTreeSet::from_iter(sets.into_iter().map(|it| it.script));
-            for (line, _) in taproot.into_iter().filter(|(_, script)| vaults.contains(*script)) {
-                problems.add(line, pays_the_vault().message);
-            }
-        }
-        Ok(problems.into_result()?)
-    }
-
-    /// Sets each open withdrawal's maximum fee. Returns what those that need funds cost now, and the most that they can.
-    async fn price_all(&self, payments: &mut [Payment], fees: Fees) -> anyhow::Result<(Sats, Sats)> {
-        let (mut prices, mut offers, mut problems) = (Prices::new(), BTreeMap::new(), Problems::default());
-        let (mut now, mut at_most) = (Sats::ZERO, Sats::ZERO);
-        for payment in payments.iter_mut().filter(|it| it.is_open()) {
-            let (fee, market_fee) = self.price_once(&mut prices, &payment.action).await?;
-            let offer = match &payment.action {
-                Action::Withdraw { script, amount, .. } => match offers.entry(script.len()) {
-                    Entry::Occupied(known) => *known.get(),
-                    Entry::Vacant(unknown) => {
-                        *unknown.insert(self.max_fee(fees.max_fee, *amount, script).await?)
-                    }
-                },
-                _ => fee,
-            };
-            if let Action::Withdraw { max_fee, .. } = &mut payment.action {
-                *max_fee = offer;
-            }
-            if let Err(refusal) =
-                (Spend { market_fee, ..Spend::of(&payment.action, fee) }).check(fees.consent)
-            {
-                problems.add(payment.line, format!("{}, which needs --allow-high-fee", refusal.message));
-            }
-            if payment.needs_funds() {
-                (now, at_most) = (now.saturating_add(fee.min(offer)), at_most.saturating_add(offer));
-            }
-        }
-        problems.into_result()?;
-        Ok((now, at_most))
-    }
-
-    /// What the signed payments that need funds take from the account at the present prices.
-    pub(super) async fn cost_of(&self, payments: &[Payment]) -> anyhow::Result<Sats> {
-        let (mut prices, mut cost) = (Prices::new(), Sats::ZERO);
-        for Payment { action, .. } in payments.iter().filter(|it| it.needs_funds()) {
-            let (fee, _) = self.price_once(&mut prices, action).await?;
-            cost =
-                cost.saturating_add(action.amount()).saturating_add(fee.min(action.max_fee().unwrap_or(fee)));
-        }
-        Ok(cost)
-    }
-
-    async fn price_once(&self, prices: &mut Prices, action: &Action) -> anyhow::Result<(Sats, Option<Sats>)> {
-        let kind = match Payee::of(action) {
-            Payee::Address(script) => (script.len(), None),
-            Payee::Account(key) => (0, Some(key)),
-            Payee::Reserve | Payee::Nobody => (0, None),
-        };
-        Ok(match prices.entry(kind) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(unknown) => {
-                let Spend { fee, market_fee, .. } = self.price(action).await?;
-                *unknown.insert((fee, market_fee))
-            }
-        })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use api::RequestStatus;
+use api::{RequestStatus, WaitingCause};
 use chain::{Action, Reference};
 use primitives::RequestId;
 use serde::Serialize;
@@ -50,6 +50,14 @@ pub(super) fn report(output: Output, payments: &[Payment]) -> anyhow::Result<()>
     };
     let mut rows = Vec::from_iter(entries.iter().filter_map(trouble));
     rows.push(("", format!("{}.", tally(payments))));
+    let is_underpaid = |it: &Entry| {
+        it.request.and_then(|it| it.waiting.as_ref()).is_some_and(|it| it.cause == WaitingCause::FeeTooLow)
+    };
+    if entries.iter().any(is_underpaid) {
+        let remedy =
+            "Those that are held for their fee go on when it falls. To offer more, give a higher --max-fee.";
+        rows.push(("", remedy.into()));
+    }
     if payments.iter().any(Payment::is_open) {
         let caveat = match are_cancellations(payments) {
             true => "A payment may still go through until its cancellation is saved.",

@@ -1,12 +1,14 @@
 //! A list as its file has it, and what its owner is shown of it before anything is signed.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use primitives::{Sats, text};
 
 use super::sheet::{self, Control, Findings, Options, Row};
 use crate::amount::Amount;
+use crate::checkout::Source;
 use crate::files::read_list;
 use crate::spend::Payee;
 
@@ -17,10 +19,13 @@ const IGNORED_SHOWN: usize = 30;
 
 pub(super) struct List {
     pub(super) rows: Vec<Row>,
-    /// Why a person must confirm the sum of all rows. It is `None` if the file or the command line vouches for that.
+    /// Why a person must confirm the sum of all rows. It is `None` if the command line vouches for that.
     pub(super) unconfirmed: Option<String>,
-    /// Whether new references are taken as they stand.
+    pub(super) source: Source,
+    /// Whether new references may have any spelling.
     pub(super) is_exact: bool,
+    /// The lines whose references may have moved there from another column.
+    pub(super) moved: BTreeSet<u64>,
 }
 
 impl List {
@@ -30,20 +35,34 @@ impl List {
         let text = read_list(file, |bytes| Ok(text::decode_lossy(bytes).into_owned()))?;
         let (rows, findings) = sheet::read(&text, options)?;
         eprint!("{}", summary(&rows, &findings));
-        let unconfirmed = findings
-            .control
-            .is_none()
-            .then(|| findings.doubt.unwrap_or("the list has no control total".into()));
-        Ok(Self { rows, unconfirmed, is_exact: options.exact_references })
+        // A spreadsheet that rounds or misreads the amounts does the same to their sum.
+        let unconfirmed = match findings.control {
+            Some(Control::CommandLine) => None,
+            Some(Control::Line(line)) => {
+                Some(format!("the total on line {line} would repeat any mistake of its column"))
+            }
+            None => Some(findings.doubt.unwrap_or("the list has no control total".into())),
+        };
+        let (is_exact, moved) = (options.exact_references, findings.moved);
+        Ok(Self { rows, unconfirmed, source: Source::File, is_exact, moved })
     }
 
     /// One row from the command line, which no spreadsheet has seen and which is its own total.
     pub(super) fn of(row: Row) -> Self {
-        Self { rows: vec![row], unconfirmed: None, is_exact: true }
+        Self {
+            rows: vec![row],
+            unconfirmed: None,
+            source: Source::CommandLine,
+            is_exact: true,
+            moved: BTreeSet::new(),
+        }
     }
 }
 
-fn summary(rows: &[Row], Findings { control, doubt, ignored_columns, ignored_lines }: &Findings) -> String {
+fn summary(
+    rows: &[Row],
+    Findings { control, doubt, ignored_columns, ignored_lines, .. }: &Findings,
+) -> String {
     let mut lines = Vec::new();
     if !ignored_columns.is_empty() {
         lines.push(("ignored", format!("the columns {}", ignored_columns.join(", "))));
@@ -69,7 +88,7 @@ fn summary(rows: &[Row], Findings { control, doubt, ignored_columns, ignored_lin
     }
     let total = Amount(rows.iter().map(|it| it.action.amount()).fold(Sats::ZERO, Sats::saturating_add));
     let source = match control {
-        Some(Control::Line(line)) => format!("as line {line} says"),
+        Some(Control::Line(line)) => format!("as line {line} says: compare it with your own records"),
         Some(Control::CommandLine) => "as --total says".into(),
         None => "which nothing confirms: compare it with your own records".into(),
     };

@@ -43,7 +43,7 @@ const VALUES: [&str; 21] = [
 /// Spreadsheets show a longer number with an exponent, and save what they show.
 const MAX_DIGITS: usize = 11;
 
-pub(super) fn is_digits(text: &str) -> bool {
+pub(crate) fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
 }
 

@@ -2,11 +2,13 @@
 
 use bitcoin::Denomination;
 
+use super::headings::is_in_another_unit;
 use super::numbers::{is_number, may_be_an_amount};
 use super::options::Options;
 use super::records::{Record, records, shown, words};
 use crate::amount::unit_named;
 use crate::output::advise;
+use crate::problems::Problems;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// How far down the header may be.
@@ -107,6 +109,11 @@ fn unit_beside_amount(joined: &str) -> Option<Denomination> {
     unit_named(name.or(joined.strip_suffix("amount"))?)
 }
 
+fn units_in(heading: &str) -> Vec<Denomination> {
+    let words = words(heading);
+    words.iter().filter_map(|it| unit_named(it)).chain(unit_beside_amount(&words.concat())).collect()
+}
+
 /// How many of the needed columns this line names.
 pub(super) fn likeness_to_a_header(record: &Record, options: &Options) -> usize {
     let has = |role| record.cells.iter().any(|it| role_of(it, options) == Some(role));
@@ -136,7 +143,7 @@ impl Columns {
             let advice = "Begin it with a line such as `reference,address,amount (BTC)`, or name your own headings with --reference-column, --address-column and --amount-column.";
             return Err(advise(problem, advice));
         };
-        let mut problems = super::Problems::default();
+        let mut problems = Problems::default();
         let columns = Self::named_by(&header, separator, options, |why| problems.add(header.line, why));
         problems.into_result().map(|()| columns)
     }
@@ -175,12 +182,14 @@ impl Columns {
             }
         }
         let heading = header.cell(amount);
-        let mut units = Vec::from_iter(words(heading).iter().filter_map(|it| unit_named(it)));
-        units.extend(unit_beside_amount(&words(heading).concat()).into_iter().chain(options.unit));
+        let mut units = units_in(heading);
+        units.extend(options.unit);
         units.dedup();
-        if roles.get(amount) == Some(&Some(Role::Amount)) && (units.len() > 1 || names_other_money(heading)) {
+        if roles.get(amount) == Some(&Some(Role::Amount))
+            && (units.len() > 1 || names_other_money(heading) || is_in_another_unit(heading))
+        {
             refuse(format!(
-                "the column {} is in another unit; pay a column in BTC or in sat",
+                "the column {} may be in another unit; pay a column in BTC or in sat, whose heading names nothing else",
                 shown(heading)
             ));
         }
@@ -208,18 +217,13 @@ impl Columns {
     }
 
     /// The last column that has a heading.
-    fn last(&self) -> usize {
+    pub(super) fn last(&self) -> usize {
         self.roles.iter().rposition(|it| *it != Role::Nameless).unwrap_or_default()
     }
 
     /// If so, a row with a cell too few lacks what it needs, and one with a cell too many has that under no heading.
     fn ends_with_a_needed_column(&self) -> bool {
         [self.reference, self.address, self.amount].contains(&self.last())
-    }
-
-    /// Whether a spreadsheet would leave this row if its reference were deleted, and the cells after it moved left.
-    pub(super) fn may_have_lost_its_reference(&self, record: &Record) -> bool {
-        self.reference > self.address.max(self.amount) && record.cell(self.last()).is_empty()
     }
 
     /// Fails unless each cell of a payment stands under its own heading.
@@ -276,9 +280,11 @@ impl Columns {
         let mut unit = self.unit;
         for (column, name) in named_under(Role::Unit).filter(|it| !it.1.is_empty()) {
             unit = match unit_named(name) {
-                // BTC is also the name of the currency whose amounts are given in sat.
-                Some(Denomination::Bitcoin) => unit.or(Some(Denomination::Bitcoin)),
-                Some(sat) if self.unit != Some(Denomination::Bitcoin) => Some(sat),
+                Some(Denomination::Bitcoin) if self.unit != Some(Denomination::Satoshi) => {
+                    unit.or(Some(Denomination::Bitcoin))
+                }
+                Some(Denomination::Bitcoin) if self.may_name_the_currency(column) => unit,
+                Some(sat @ Denomination::Satoshi) if self.unit != Some(Denomination::Bitcoin) => Some(sat),
                 _ => return Err(self.other_unit(column, name)),
             };
         }
@@ -288,6 +294,12 @@ impl Columns {
         };
         let foreign = named_under(Role::Harmless).find(|it| is_foreign(it.1));
         foreign.map_or(Ok(unit), |(column, name)| Err(self.other_unit(column, name)))
+    }
+
+    /// BTC is also the name of the currency whose amounts are given in sat. Only the file's own headings can say that it means that.
+    fn may_name_the_currency(&self, column: usize) -> bool {
+        let is_of_units = words(&self.headings[column]).iter().any(|it| it == "unit" || it == "denomination");
+        !is_of_units && !units_in(&self.headings[self.amount]).is_empty()
     }
 
     fn other_unit(&self, column: usize, name: &str) -> String {

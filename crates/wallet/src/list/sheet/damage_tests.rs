@@ -11,9 +11,11 @@ use rand_chacha::ChaCha8Rng;
 
 use super::read;
 use super::tests::options;
-use crate::list::references::{fault_of_new, padded_forms};
+use crate::checkout::other_spellings;
+use crate::list::references::fault_of_new;
 
 const SEEDS: u64 = 10_000;
+const MOVED: &str = "a reference may have moved";
 
 type Payments = Vec<(String, Action)>;
 
@@ -57,7 +59,6 @@ struct List {
     /// The payments, and then the total if the file has it.
     rows: Vec<Vec<String>>,
     flags: String,
-    has_moved_only_a_reference: bool,
 }
 
 impl List {
@@ -79,7 +80,6 @@ impl List {
             title: ["", "Payouts of May 2027\n\n"].choose(rng).unwrap(),
             rows: Vec::new(),
             flags: String::new(),
-            has_moved_only_a_reference: false,
         };
         for &(n, amount) in &list.meant {
             let cell = |heading: &&str| match *heading {
@@ -158,7 +158,7 @@ impl List {
             4 => cells[amount] = tenfold,
             5 => cells[amount] = "812.375".into(),
             6 => _ = cells.remove(any),
-            7 => self.delete_cell(row, any)?,
+            7 => self.delete_cell(row, any),
             8 => cells.insert(any, String::new()),
             9 => cells[any].clear(),
             10 => _ = self.rows.remove(row),
@@ -170,12 +170,9 @@ impl List {
     }
 
     /// As a spreadsheet does, which moves the next cells left and pads the row.
-    fn delete_cell(&mut self, row: usize, column: usize) -> Option<()> {
-        let last_needed = self.column("amount")?.max(self.column("address")?);
-        self.has_moved_only_a_reference = (last_needed + 1..=self.column("reference")?).contains(&column);
+    fn delete_cell(&mut self, row: usize, column: usize) {
         self.rows[row].remove(column);
         self.rows[row].push(String::new());
-        Some(())
     }
 
     /// Replaces the control total with a formula that adds up whatever numbers the column has now.
@@ -190,23 +187,29 @@ impl List {
         Some(())
     }
 
-    /// A cell that takes the reference's place, in a row that is whole otherwise, gives the very file that typing it there gives.
-    /// No reader can tell the two apart, so such a row keeps only its recipient and its amount.
     #[track_caller]
-    fn assert_meant(&self, paid: Payments, seed: u64) {
-        let (mut paid, meant) = (paid, self.payments());
-        let renamed = paid.iter_mut().zip(&meant).find(|(paid, meant)| paid.0 != meant.0);
-        if let Some((paid, meant)) = renamed.filter(|_| self.has_moved_only_a_reference) {
-            paid.0 = meant.0.clone();
-        }
-        assert_eq!(paid, meant, "seed {seed}:\n{}", self.text());
+    fn assert_meant(&self, paid: &Payments, seed: u64) {
+        assert_eq!(*paid, self.payments(), "seed {seed}:\n{}", self.text());
     }
 
-    /// What `pay --yes` signs, once the references of `earlier` are used.
+    /// Whether deleting a cell of some other list gives this very file, with another reference in one row.
+    fn is_ambiguous(&self) -> bool {
+        let [reference, address, amount] = ["reference", "address", "amount"].map(|it| self.column(it));
+        let has_a_gap = |row: &Vec<String>| row[address.max(amount).unwrap()..].iter().any(String::is_empty);
+        reference > address.max(amount) && self.rows[..self.meant.len()].iter().any(has_a_gap)
+    }
+
+    /// What `pay` signs for an owner who believes the file's own total, once the references of `earlier` are used.
     fn paid(&self, earlier: &Payments) -> Result<Payments, String> {
         let (rows, findings) = read(&self.text(), &options(&self.flags)).map_err(|it| it.message)?;
         findings.control.ok_or("there is no control total")?;
         let used = BTreeSet::from_iter(earlier.iter().map(|it| it.0.clone()));
+        if rows
+            .iter()
+            .any(|it| findings.moved.contains(&it.line) && !used.contains(&it.reference.to_string()))
+        {
+            return Err(MOVED.into());
+        }
         let new = Vec::from_iter(
             rows.into_iter()
                 .map(|it| (it.reference.to_string(), it.action))
@@ -214,7 +217,7 @@ impl List {
         );
         for (reference, _) in &new {
             fault_of_new(reference)
-                .or(padded_forms(reference).find(|it| used.contains(it)))
+                .or(other_spellings(reference).into_iter().find(|it| used.contains(it)))
                 .map_or(Ok(()), Err)?;
         }
         Ok(new)
@@ -230,10 +233,16 @@ fn lists(kinds: std::ops::Range<usize>) -> impl Iterator<Item = (u64, List, ChaC
 }
 
 #[test]
-fn a_list_that_is_whole_is_paid() {
+fn a_list_that_is_whole_is_paid_unless_a_damaged_one_gives_the_same_file() {
+    let mut refused = 0;
     for (seed, list, _) in lists(0..2) {
-        assert_eq!(list.paid(&vec![]), Ok(list.payments()), "seed {seed}:\n{}", list.text());
+        match list.paid(&vec![]) {
+            Err(why) if why == MOVED && list.is_ambiguous() => refused += 1,
+            paid => assert_eq!(paid, Ok(list.payments()), "seed {seed}:\n{}", list.text()),
+        }
     }
+    println!("{refused} were refused");
+    assert!(refused < SEEDS / 100, "{refused} were refused");
 }
 
 #[test]
@@ -243,7 +252,7 @@ fn a_damaged_list_is_paid_as_it_was_meant_or_refused() {
         let Some(()) = list.damage(&mut rng) else { continue };
         match list.paid(&vec![]) {
             Ok(payments) => {
-                list.assert_meant(payments, seed);
+                list.assert_meant(&payments, seed);
                 paid += 1;
             }
             Err(_) => refused += 1,
@@ -260,7 +269,7 @@ fn a_cell_that_is_deleted_or_inserted_in_a_spreadsheet_changes_no_amount_althoug
     for (seed, mut list, mut rng) in lists(0..2).filter(|it| it.1.meant.len() > 1) {
         let (row, column) = (rng.random_range(0..list.meant.len()), rng.random_range(0..list.headings.len()));
         if rng.random() {
-            list.delete_cell(row, column).unwrap();
+            list.delete_cell(row, column);
         } else {
             list.rows[row].insert(column, String::new());
             list.rows[row].pop_if(|it| it.is_empty());
@@ -268,7 +277,7 @@ fn a_cell_that_is_deleted_or_inserted_in_a_spreadsheet_changes_no_amount_althoug
         list.sum_the_column().unwrap();
         match list.paid(&vec![]) {
             Ok(payments) => {
-                list.assert_meant(payments, seed);
+                list.assert_meant(&payments, seed);
                 paid += 1;
             }
             Err(_) => refused += 1,

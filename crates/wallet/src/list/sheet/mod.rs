@@ -6,6 +6,8 @@
 mod columns;
 #[cfg(test)]
 mod damage_tests;
+mod headings;
+mod moved;
 mod numbers;
 mod options;
 mod records;
@@ -13,7 +15,7 @@ mod records;
 mod tests;
 mod totals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Denomination;
 use chain::{Action, Reference};
@@ -25,11 +27,11 @@ pub(super) use self::options::Options;
 use self::records::{Record, names_a_payee, records, shown};
 pub(super) use self::totals::is_a_word_for_total;
 use self::totals::{Sum, Total, Verdict, says_total, uncut};
-use super::problems::Problems;
 use super::spelling::{could_rewrite, is_digits};
 use crate::amount::Amount;
 use crate::names;
 use crate::output::advise;
+use crate::problems::Problems;
 use crate::spend::{Payee, check_link};
 
 /// About what Basalt can pay in six hours.
@@ -62,6 +64,8 @@ pub(super) struct Findings {
     pub(super) control: Option<Control>,
     /// Why the total that the file states is no control total.
     pub(super) doubt: Option<String>,
+    /// The lines whose references may have moved there from another column.
+    pub(super) moved: BTreeSet<u64>,
     pub(super) ignored_columns: Vec<String>,
     pub(super) ignored_lines: Vec<(u64, String)>,
 }
@@ -106,7 +110,7 @@ pub(super) fn read(text: &str, options: &Options) -> Result<(Vec<Row>, Findings)
         return Err(advise("the file has a header, but no payments", "Check that it was exported in full."));
     }
     let findings = reader.check_totals(&lines, &rows, options.total)?;
-    Ok((rows, findings))
+    Ok((rows, Findings { moved: moved::references(&reader.columns, &reader.payments), ..findings }))
 }
 
 fn kind_of(record: &Record, columns: &Columns, options: &Options) -> Result<Kind, String> {
@@ -156,15 +160,10 @@ struct Reader<'a> {
 impl Reader<'_> {
     fn rows(&self, problems: &mut Problems) -> Vec<Row> {
         let (mut rows, mut lines) = (Vec::new(), BTreeMap::new());
-        let moved = self.find_moved_reference();
         for record in &self.payments {
             let (line, reference) = (record.line, record.cell(self.columns.reference));
             match (self.row(record), *lines.entry(reference).or_insert(line)) {
                 (Err(why), _) => problems.add(line, why),
-                (Ok(_), _) if moved == Some(line) => problems.add(
-                    line,
-                    format!("the reference {reference} is unlike all others, and may have moved there from the next column; put the row's own reference back, or fill in its last cell if this is right"),
-                ),
                 (Ok(row), first) if first == line => rows.push(row),
                 (Ok(_), first) => problems.add(
                     line,
@@ -305,17 +304,6 @@ impl Reader<'_> {
         };
         self.payments.iter().zip(rows).all(may_be_misread).then(|| {
             "a spreadsheet with another decimal mark may have made every amount, as it makes 5 BTC of 0.005 and 750 sat of 750,000".into()
-        })
-    }
-
-    /// If a reference is deleted, the next cell takes its place and the last one is left empty. Where the address and the amount stand
-    /// before it, no total shows that. A name or an id still gives itself away if every other reference has a digit, or a letter.
-    fn find_moved_reference(&self) -> Option<u64> {
-        [char::is_ascii_digit, char::is_ascii_alphabetic].into_iter().find_map(|is_one| {
-            let mut odd =
-                self.payments.iter().filter(|it| !it.cell(self.columns.reference).contains(|it| is_one(&it)));
-            let only = odd.next().filter(|_| odd.next().is_none() && self.payments.len() > 1)?;
-            self.columns.may_have_lost_its_reference(only).then_some(only.line)
         })
     }
 

@@ -133,6 +133,9 @@ fn value(cell: &str, given: Option<Denomination>, mark: Mark) -> Result<Sats, St
     if whole.contains(other(mark)) && !is_grouped(whole, other(mark)) || fraction.contains(['.', ',']) {
         return Err("the digits are not in groups of three; write it without marks for thousands".into());
     }
+    // The mark is beyond doubt here, so zeros at the end mean nothing.
+    let is_clear = shown_by(number).is_some() && fraction.bytes().all(|it| it == b'0');
+    let fraction = if is_clear { "0" } else { fraction };
     let name = if unit == Denomination::Bitcoin { "btc" } else { "sat" };
     format!("{}.{fraction}{name}", whole.replace(other(mark), "")).parse().map(|Amount(it)| it)
 }

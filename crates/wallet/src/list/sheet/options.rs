@@ -9,7 +9,7 @@ use crate::amount::{Amount, unit_named};
 #[group(id = "about_the_list", multiple = true, requires = "file")]
 #[command(next_help_heading = "Reading the list")]
 pub(crate) struct Options {
-    /// The sum of all rows, paid or not, from your own records. Without a prompt, either this or a total in the file is needed.
+    /// The sum of all rows, paid or not, from your own records. Without a prompt, it is needed.
     #[arg(long, value_name = "AMOUNT")]
     pub(crate) total: Option<Amount>,
     /// The heading of the references, if it is not `reference`.
@@ -30,8 +30,9 @@ pub(crate) struct Options {
     /// What marks decimals, if no row shows whether 1,500 is a fraction.
     #[arg(long, value_name = "point|comma", value_parser = mark)]
     pub(super) decimal_mark: Option<char>,
-    /// Take new references such as 007 and JAN-01 as they stand. Only for a file that no spreadsheet will ever save.
-    // It lets a program use any reference, and saves the search for numbers that have lost their zeros. It is off because a spreadsheet
+    /// Take new references such as 007 and JAN-01 as they stand. Only for a file that no spreadsheet will ever save. Another
+    /// spelling of a used reference is refused all the same.
+    // It lets a program use any reference; there is no gain to measure. It is off because a spreadsheet
     // rewrites such references, and the rows are then paid again. See journal/reading-a-list.md.
     #[arg(long)]
     pub(crate) exact_references: bool,

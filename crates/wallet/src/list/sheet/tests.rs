@@ -365,19 +365,28 @@ fn a_row_whose_reference_may_have_moved_is_refused_although_the_total_is_right()
 }
 
 #[test]
-fn a_cell_that_is_unlike_every_reference_does_not_take_the_place_of_a_deleted_one() {
-    let list = |rows| format!("address,amount (BTC),reference,name\n{rows}");
-    for rows in ["@,1,order-1,Bob\n@,1,Alice,", "@,1,1017,Bob\n@,1,Alice,", "@,1,order-1,702\n@,1,703,"] {
-        assert_refused(&list(rows), "--total=2btc", 3, "may have moved");
-    }
-    for rows in ["@,1,order-1,Bob\n@,1,order-2,", "@,1,order-1,\n@,1,rent,Al", "@,1,gas,\n@,1,rent,"] {
-        assert_amounts(&list(rows), "--total=2btc", &[100_000_000; 2]);
+fn a_reference_beside_an_empty_cell_is_in_doubt_unless_only_references_have_its_pattern() {
+    let uuid = |it: char| "#2345678-1234-4123-a123-12345678901e".replace('#', &it.to_string());
+    for (rest, rows, lines) in [
+        ("reference,name", "order-1,Bob\n@,1,Alice,", &[3][..]),
+        ("reference,name", "1017,702\n@,1,703,", &[3]),
+        ("reference,name", "1017,Bob\n@,1,1018,", &[3]),
+        ("reference,name", "order-1,order-91\n@,1,order-92,", &[3]),
+        ("reference,name", "client-1,\n@,1,client-2,", &[2, 3]),
+        ("id,reference,note", "702,1017,rent\n@,1,,703,1018", &[3]),
+        ("reference,name", "order-1,Bob\n@,1,order-20,", &[]),
+        ("reference,name", &format!("{},Bob\n@,1,{},", uuid('a'), uuid('7')), &[]),
+        ("reference,name", "1017,702\n@,1,1018,703", &[]),
+        ("name,reference", "Bob,1017\n@,1,,1018", &[]),
+    ] {
+        let file = format!("address,amount (BTC),{rest}\n@,1,{rows}");
+        assert_eq!(Vec::from_iter(sheet(&file, "--total=2btc").unwrap().1.moved), lines, "{file}");
     }
 }
 
-/// The second row has lost its reference, 1018. The last file is the same as a sound one in which that row names no customer.
+/// The second row has lost its reference, 1018.
 #[test]
-fn a_deleted_reference_is_always_noticed_unless_it_stood_after_both_the_address_and_the_amount() {
+fn a_deleted_reference_that_stood_before_the_address_or_the_amount_is_noticed() {
     for file in [
         "reference,address,amount (BTC),customer\n1017,@,1,702\n@,1,703,",
         "address,reference,amount (BTC),customer\n@,1017,1,702\n@,1,703,",
@@ -385,9 +394,54 @@ fn a_deleted_reference_is_always_noticed_unless_it_stood_after_both_the_address_
     ] {
         assert!(sheet(file, "--total=2btc").is_err(), "{file}");
     }
-    let (rows, _) =
-        sheet("address,amount (BTC),reference,customer\n@,1,1017,702\n@,1,703,", "--total=2btc").unwrap();
-    assert_eq!(rows[1].reference.to_string(), "703");
+}
+
+#[test]
+fn neither_a_flag_nor_another_column_overrules_the_unit_in_the_heading_of_the_amounts() {
+    let read = |heading: &str, flags: &str| {
+        (
+            format!("reference,address,{heading},Coin\na,@,2.5,BTC"),
+            format!("--amount-column={heading} {flags}"),
+        )
+    };
+    for heading in [
+        "Amount (mBTC)",
+        "mBTC",
+        "amount_msat",
+        "amountmBTC",
+        "Amount µBTC",
+        "Amount in bits",
+        "Amount (SEK)",
+        "amount_sek",
+        "Betrag in Franken",
+        "Amount (k BTC)",
+        "BTC x1000",
+        "BTC millions",
+        "Amount ₹",
+        "Amount [points]",
+    ] {
+        for (file, flags) in [read(heading, ""), read(heading, "--unit=btc")] {
+            assert_refused(&file, &flags, 1, "another unit");
+        }
+    }
+    for heading in ["Payout", "Net pay", "Betrag in BTC", "Amount (net)", "Total (in BTC)", "Сумма"] {
+        let (file, flags) = read(heading, "");
+        assert_amounts(&file, &flags, &[250_000_000]);
+    }
+}
+
+#[test]
+fn a_row_that_says_btc_is_paid_in_sat_only_if_the_headings_make_that_its_currency() {
+    assert_refused("reference,address,amount,currency\na,@,2000,BTC", "--unit=sat", 2, "another unit");
+    assert_refused("reference,address,amount (sat),unit\na,@,2000,BTC", "", 2, "another unit");
+    assert_amounts("reference,address,amount (sat),currency\na,@,2000,BTC", "", &[2_000]);
+}
+
+#[test]
+fn zeros_beyond_the_last_place_of_a_unit_mean_nothing() {
+    assert_amounts("reference,address,amount (BTC)\na,@,0.0500000000", "", &[5_000_000]);
+    assert_amounts("reference;address;amount (sat)\na;@;50000,0000\nb;@;60000,000", "", &[50_000, 60_000]);
+    assert_refused("reference,address,amount (BTC)\na,@,0.0500000010", "", 2, "precis");
 }
 
 #[test]

@@ -1,0 +1,46 @@
+//! Whether the heading of the amounts names a unit that the wallet does not pay in.
+//!
+//! The owner may call that column anything, in any language. But a flag or another column must never overrule what the heading says
+//! of its unit, so whatever stands in a unit's place and is none is refused.
+
+use super::records::words;
+use crate::amount::unit_named;
+
+/// What may stand in brackets or after "in" without changing the unit.
+const PLAIN: &str = "in net gross total due amount";
+const SCALES: &str = "k m mm mn u µ μ milli micro nano kilo mega cent cents hundred hundreds thousand thousands million millions \
+    tsd mio bit bits";
+/// ISO 4217 without the codes that are English words, and the best-known coins.
+const CURRENCIES: &str = "aed afn amd ang aoa ars aud awg azn bam bbd bdt bgn bhd bif bmd bnd bob brl bsd btn bwp byn bzd cad cdf chf clp \
+    cny cop crc cup cve czk djf dkk dop dzd egp ern etb eur fjd fkp gbp gel ghs gip gmd gnf gtq gyd hkd hnl htg huf idr ils inr iqd irr isk \
+    jmd jod jpy kes kgs khr kmf kpw krw kwd kyd kzt lak lbp lkr lrd lsl lyd mad mdl mga mkd mmk mnt mop mru mur mvr mwk mxn myr mzn nad ngn \
+    nio nok npr nzd omr pab pen pgk php pkr pln pyg qar rmb ron rsd rub rwf sar sbd scr sdg sek sgd shp sle sos srd ssp stn syp szl thb tjs \
+    tmt tnd try ttd twd tzs uah ugx usd uyu uzs ves vnd vuv wst xaf xcd xof xpf yer zar zmw zwg \
+    ada bch bnb dai doge eth ltc sol trx usdc usdt xmr xrp dollar dollars euro euros pounds yen kr fiat";
+
+fn is_among(list: &str, word: &str) -> bool {
+    list.split(' ').any(|it| it == word)
+}
+
+pub(super) fn is_in_another_unit(heading: &str) -> bool {
+    let all = words(heading);
+    let in_brackets = heading.split_once(['(', '[', '（']).map(|it| words(it.1)).unwrap_or_default();
+    let after_in = all.iter().skip_while(|it| *it != "in");
+    let is_known = |word: &String| unit_named(word).is_some() || is_among(PLAIN, word);
+    !in_brackets.iter().chain(after_in).all(is_known) || all.iter().any(|it| is_another_unit(it))
+}
+
+/// As in `mbtc`, `amountmsat`, `sek`, `thousands` and `x1000`.
+fn is_another_unit(word: &str) -> bool {
+    let word = ["amountin", "amount"].iter().find_map(|it| word.strip_prefix(it)).unwrap_or(word);
+    let word = word.strip_suffix("amount").unwrap_or(word);
+    let has_a_unit = word.contains("btc")
+        || ["sat", "sats", "satoshi", "satoshis", "bitcoin", "bitcoins", "xbt"]
+            .iter()
+            .any(|it| word.ends_with(it));
+    has_a_unit && unit_named(word).is_none()
+        || is_among(SCALES, word)
+        || is_among(CURRENCIES, word)
+        || word.trim_end_matches('s').ends_with("000")
+        || word.contains(|it: char| ('\u{20a0}'..='\u{20c0}').contains(&it) && it != '₿' || it == '¢')
+}
