@@ -232,16 +232,11 @@ impl Entry {
         PackageStats { count: 1, size: self.vsize, fee: self.fees.base.into() }
     }
 
-    /// Core 30 has no chunks. Poor ancestors hold a transaction back there too, and rich descendants pull it in.
     fn chunk_rate(&self) -> FeeRate {
-        if let Some((fee, weight)) = self.fees.chunk.zip(self.chunkweight) {
-            return FeeRate::of(fee.into(), VBytes(weight.div_ceil(4)));
+        match self.fees.chunk.zip(self.chunkweight) {
+            Some((fee, weight)) => FeeRate::of(fee.into(), VBytes(weight.div_ceil(4))),
+            None => self.own().rate_without_chunks(self.fees.ancestor.into(), self.ancestorsize),
         }
-        let fee_before = Sats::from(self.fees.ancestor).saturating_sub(self.fees.base.into());
-        let size_before = VBytes(self.ancestorsize.0.saturating_sub(self.vsize.0));
-        let mined_at =
-            |it: PackageStats| it.rate().min(FeeRate::of(it.fee + fee_before, it.size + size_before));
-        mined_at(self.own()).max(mined_at(self.with_descendants()))
     }
 
     fn with_descendants(&self) -> PackageStats {

@@ -347,6 +347,14 @@ impl PackageStats {
     pub fn rate(&self) -> FeeRate {
         FeeRate::of(self.fee, self.size)
     }
+
+    /// What stands for its chunk's rate at Bitcoin Core 30, which has no chunks, given its fee and size together with its ancestors.
+    ///
+    /// Poor ancestors hold it back there too. Its descendants count for nothing: their totals leave out their other parents, so a poor
+    /// package can look rich, and Core 30 asks a replacement to beat only the rate of what it conflicts with.
+    pub fn rate_without_chunks(&self, fee: Sats, size: VBytes) -> FeeRate {
+        self.rate().min(FeeRate::of(fee, size))
+    }
 }
 
 impl std::ops::Add for PackageStats {

@@ -117,7 +117,7 @@ async fn a_server_whose_settings_will_fail_later_is_followed_and_the_setting_is_
 }
 
 #[tokio::test]
-async fn without_chunks_it_finds_the_same_rates_for_a_parent_and_its_richer_or_poorer_child() {
+async fn without_chunks_a_poor_parent_holds_its_child_back_and_no_child_lifts_its_parent() {
     let directory = tempfile::tempdir().unwrap();
     let (controls, client, coins) = start(&directory).await;
     for (coin, childs_fee) in std::iter::zip(coins, [FEE / 2, 5 * FEE]) {
@@ -127,10 +127,12 @@ async fn without_chunks_it_finds_the_same_rates_for_a_parent_and_its_richer_or_p
             broadcast(&client, &tx).await.unwrap();
         }
         controls.play(Condition::Healthy).await.unwrap();
-        let with_chunks = client.snapshot(coin, &[between]).await.unwrap();
+        let mut with_chunks = client.snapshot(coin, &[between]).await.unwrap();
 
         controls.play(Condition::Version(30)).await.unwrap();
         block(&client, 1, None).await;
+        // Core 30 does not show which other parents a child has to pay for.
+        with_chunks.payout.iter_mut().for_each(|it| it.chunk_rate = it.own.rate());
         assert_eq!(client.snapshot(coin, &[between]).await.unwrap(), with_chunks);
     }
 }
