@@ -18,7 +18,7 @@ from typing import Any
 from campaign import mishaps, play
 
 CHECKER = Path(__file__).resolve().parent
-NEWEST_RULES, BLOCK_SECONDS = 3, 30
+NEWEST_RULES, BLOCK_SECONDS = 4, 30
 Event = dict[str, Any]
 
 

@@ -10,9 +10,9 @@ from .snapshots import FIELD_TAG, SignedSnapshot
 from .watches import Sighting, Watch, within_quotas
 
 # By the `version` in genesis, whether the first block must have the extension.
-STARTS_EXTENDED = {3: False, 4: True, 5: True, 6: True}
+STARTS_EXTENDED = {3: False, 4: True, 5: True, 6: True, 7: True}
 # By the same, the version of the rules until an amendment.
-FIRST_RULES = {3: 1, 4: 1, 5: 2, 6: 3}
+FIRST_RULES = {3: 1, 4: 1, 5: 2, 6: 3, 7: 4}
 # The flags in the byte after a body's orphans.
 HAS_REWIND, HAS_EXTENSION, HAS_ANNEX = 1, 2, 4
 ENROLMENTS_TAG, MAX_ENROLMENTS = 2, 33

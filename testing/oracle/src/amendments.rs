@@ -23,7 +23,7 @@ pub(crate) fn in_force(
     let (mut next, mut complete) = (1, None::<(Amendment, &BlockSummary)>);
 
     let mut settings = BTreeMap::from([(0, params.into())]);
-    let mut rules = BTreeMap::from([(0, genesis.version.clamp(4, 6) - 3)]);
+    let mut rules = BTreeMap::from([(0, genesis.version.clamp(4, 7) - 3)]);
     for (epoch, chain) in blocks.chunks(params.epoch_blocks as usize).enumerate() {
         for block in chain {
             approvals.extend(block.requests.iter().filter_map(|it| Some((it.account, it.amends?))));

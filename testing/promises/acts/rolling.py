@@ -8,7 +8,7 @@ from .amending import approve
 from .deposits import passes_readyz
 from .upgrading import leave_the_release
 
-RULES = 3
+RULES = 4
 
 
 @exercises("releases_mix")

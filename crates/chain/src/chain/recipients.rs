@@ -4,6 +4,8 @@
 //! up to the baton's. For a later one, a node parks a block as soon as it has derived that address, even if it had accepted the block.
 //! Nodes come to agree, because each derives the same sets. No node gives an address out before its set takes office, and by then
 //! both quorums have derived it, so they seal no later withdrawal to it.
+//!
+//! A seal overrules a node that objects. So this holds under every version of the rules, although an older release may have sealed such a block.
 
 use std::collections::BTreeMap;
 
@@ -41,15 +43,14 @@ impl Chain {
         }
     }
 
-    /// Under the second rules, no withdrawal pays the address of the header's `holder`, of a set that was elected before it, or of later winners.
+    /// No withdrawal pays the address of the header's `holder`, of a set that was elected before it, or of later winners.
     ///
     /// The first two are named in buried blocks, so every node reaches the same verdict at once. One that has yet to read them waits.
     pub(super) fn vouches_for_recipients(&self, block: &Block, peg: &dyn Peg) -> bool {
         let (elections, header) = (&self.tip_state.elections, &block.header);
         let sets =
             elections.len() - elections.iter().rev().take_while(|it| it.epoch() > header.holder).count();
-        !self
-            .wrongly_pays(block, |it| peg.is_vault(it, sets) != Some(false) || self.is_of_winners(it, header))
+        !pays(block, |it| peg.is_vault(it, sets) != Some(false) || self.is_of_winners(it, header))
     }
 
     /// The accepted blocks that pay an address which has been derived, or whose set has been overtaken in office, since the last call.
@@ -60,17 +61,10 @@ impl Chain {
         }
         let Some(from) = self.derived.unchecked_from.take() else { return Vec::new() };
         let endorsed = self.endorsed_branches();
-        let pays_winners =
-            |block: Block| self.wrongly_pays(&block, |it| self.is_of_winners(it, &block.header));
+        let pays_winners = |block: Block| pays(&block, |it| self.is_of_winners(it, &block.header));
         let accepted = self.tree.accepted().map(|(id, _)| id);
         let unchecked = accepted.filter(|id| id.height >= from && !endorsed.contains(id));
         unchecked.filter(|&id| matches!(self.block(id).map(pays_winners), Found(true))).collect()
-    }
-
-    fn wrongly_pays(&self, Block { header, body, .. }: &Block, is_vault: impl Fn(&Script) -> bool) -> bool {
-        let mut actions = body.requests.iter().map(|request| &request.action);
-        actions.any(|action| matches!(action, Action::Withdraw { script, .. } if is_vault(script)))
-            && self.state_at(header.parent_id()).rules().refuses_vault_as_recipient()
     }
 
     /// Whether `script` pays a set that was elected below the block of `header`.
@@ -93,4 +87,9 @@ impl Chain {
     fn first_covered(&self, epoch: Epoch) -> Height {
         self.genesis.params.closing_height(epoch).next()
     }
+}
+
+fn pays(block: &Block, is_vault: impl Fn(&Script) -> bool) -> bool {
+    let mut actions = block.body.requests.iter().map(|request| &request.action);
+    actions.any(|action| matches!(action, Action::Withdraw { script, .. } if is_vault(script)))
 }

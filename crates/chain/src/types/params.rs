@@ -5,7 +5,7 @@ use primitives::{Epoch, FeeRate, Height, Sats, VBytes};
 use serde::{Deserialize, Serialize};
 
 /// The version of a new genesis file. Its network starts under the [newest rules](super::Rules::NEWEST).
-pub const CHAIN_VERSION: u32 = 6;
+pub const CHAIN_VERSION: u32 = 7;
 
 /// The version of the networks that release 0.1.0 founded.
 pub const OLDEST_CHAIN_VERSION: u32 = 3;

@@ -18,12 +18,14 @@ impl Rules {
     pub const FIRST: Self = Self(1);
     /// The newest that release 0.3.0 knows.
     pub const SECOND: Self = Self(2);
-    /// The version that this release adds.
+    /// The newest that release 0.4.0 knows.
     pub const THIRD: Self = Self(3);
+    /// The version that this release adds.
+    pub const FOURTH: Self = Self(4);
     /// The oldest under which an account can appoint [spenders](super::Spender).
     pub const FIRST_WITH_SPENDERS: Self = Self::THIRD;
     /// The newest that this build knows, under which a new network starts.
-    pub const NEWEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::FOURTH;
 
     /// The rules that an amendment, a payout or a peer names by this number.
     pub const fn of_version(version: u32) -> Self {
@@ -77,11 +79,6 @@ impl Rules {
         self.includes(Self::SECOND)
     }
 
-    /// Whether no block may record a withdrawal to one of the vault's own addresses.
-    pub fn refuses_vault_as_recipient(self) -> bool {
-        self.includes(Self::SECOND)
-    }
-
     /// Whether a reclaimed payment's entry is final without a sighting, so that a late one changes nothing.
     pub fn settles_unsighted_reclaims(self) -> bool {
         self.includes(Self::SECOND)
@@ -131,6 +128,21 @@ impl Rules {
     /// Whether, in a network that was founded under them, every build spends a member's founding mark before that member attests.
     pub fn trusts_members_marks(self) -> bool {
         self.includes(Self::THIRD)
+    }
+
+    /// Whether a payout may spend on its own fee the users' other fees that it books.
+    pub fn spends_sealed_fees(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
+    /// Whether what a payout leaves in the baton follows the market above `fee_cap`, and can always fund a sweep.
+    pub fn cushions_any_market(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
+    /// Whether a payout funds the sweeps that any saved withdrawal waits for, and not only those of the next.
+    pub fn funds_sweeps_for_the_queue(self) -> bool {
+        self.includes(Self::FOURTH)
     }
 
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.

@@ -34,10 +34,10 @@ fn a_new_network_has_the_annex_from_its_first_block_with_its_own_version_and_no_
     let mut chain = net.chain();
     let annex = |version, fields| Some(Box::new(Annex { version, fields }));
 
-    for wrong in [None, annex(2, vec![]), annex(4, vec![]), annex(3, vec![Field { tag: 0, value: vec![] }])] {
+    for wrong in [None, annex(3, vec![]), annex(5, vec![]), annex(4, vec![Field { tag: 0, value: vec![] }])] {
         assert_eq!(offer_with(&net, &mut chain, wrong), REFUSED);
     }
-    assert_eq!(offer_with(&net, &mut chain, annex(3, vec![])), Ok(()));
+    assert_eq!(offer_with(&net, &mut chain, annex(4, vec![])), Ok(()));
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 use chain::testing::{Network, Setup, account, producer};
 use chain::{
-    Annex, Ballot, Block, BlockError, Body, CHAIN_VERSION, Chain, Enrolment, Field, Genesis, Header,
-    InvalidBlock, MAX_BLOCK_ENROLMENTS, Params, Pooled, Request, Rules,
+    Annex, Ballot, Block, BlockError, Body, Chain, Enrolment, Field, Genesis, Header, InvalidBlock,
+    MAX_BLOCK_ENROLMENTS, Params, Pooled, Request, Rules,
 };
 use primitives::{BasaltHeight, Epoch, Key, Weight};
 use store::{MemoryStore, Store};
@@ -11,6 +11,9 @@ use vault::SignerSet;
 
 use crate::amendments::{OF_RULES, approve, everyone};
 use crate::{body, offer, run};
+
+/// The oldest genesis whose network starts with them. Its hash also fixes the lottery of these stories.
+const WITH_ENROLMENTS: u32 = 6;
 
 const EPOCH: usize = 100;
 
@@ -24,7 +27,7 @@ struct Stage {
 impl Stage {
     /// The first committee has the weights 8, 6, 4 and 2. An election is void under half the usual rate.
     fn new() -> Self {
-        Self::of(&Setup::default(), CHAIN_VERSION)
+        Self::of(&Setup::default(), WITH_ENROLMENTS)
     }
 
     fn of(setup: &Setup, version: u32) -> Self {
@@ -89,7 +92,7 @@ fn key(of: usize) -> Key {
 #[test]
 fn a_key_without_a_signer_gets_no_seat_and_the_next_in_rank_has_it() {
     let params = Params { committee_size: 2, ..Params::default() };
-    let mut stage = Stage::of(&Setup { params, ..Setup::default() }, CHAIN_VERSION);
+    let mut stage = Stage::of(&Setup { params, ..Setup::default() }, WITH_ENROLMENTS);
     stage.silent = vec![1];
     // The third election is the first whose ballot names a block.
     for _ in 0..3 {
@@ -113,7 +116,7 @@ fn an_election_that_silent_keys_dominate_renews_the_holders_and_leaves_the_usual
 
 #[test]
 fn an_election_with_no_winner_is_void_even_where_epochs_are_too_short_to_have_a_least_rate() {
-    let net = Network::with(Genesis { version: CHAIN_VERSION, ..Setup::default().genesis() });
+    let net = Network::with(Genesis { version: WITH_ENROLMENTS, ..Setup::default().genesis() });
     let mut chain = net.chain();
     net.feed(&mut chain, &net.branch(&net.genesis.header(), run(3, 20)));
 
@@ -205,7 +208,7 @@ fn a_reorg_across_a_close_elects_by_the_enrolments_of_the_new_branch() {
 
 #[test]
 fn a_list_of_enrolments_has_only_one_form() {
-    let mut stage = Stage::of(&Setup { weights: vec![1; 34], ..Setup::default() }, CHAIN_VERSION);
+    let mut stage = Stage::of(&Setup { weights: vec![1; 34], ..Setup::default() }, WITH_ENROLMENTS);
     let mut all = Vec::from_iter((0..=MAX_BLOCK_ENROLMENTS).map(|by| stage.enrolment(by)));
     all.sort_by_key(|it| it.key);
     let bytes = |list: &[Enrolment]| borsh::to_vec(list).unwrap();
@@ -277,7 +280,7 @@ fn an_enrolment_is_good_for_one_election_of_one_chain() {
 
 #[test]
 fn a_crowd_of_small_keys_keeps_neither_the_producer_nor_a_heavy_key_out_of_a_block() {
-    let mut stage = Stage::of(&Setup { weights: vec![1; 50], ..Setup::default() }, CHAIN_VERSION);
+    let mut stage = Stage::of(&Setup { weights: vec![1; 50], ..Setup::default() }, WITH_ENROLMENTS);
     stage.silent = (0..50).collect();
     stage.mine((2..49).chain([1, 1]));
     (0..50).for_each(|by| _ = stage.chain.add_enrolment(stage.enrolment(by)));
@@ -332,7 +335,7 @@ fn a_reorg_undoes_an_enrolment_and_a_restart_does_not() {
 
 #[test]
 fn the_rule_begins_with_the_first_election_that_opens_after_the_amendment() {
-    let mut stage = Stage::of(&Setup::default(), CHAIN_VERSION - 1);
+    let mut stage = Stage::of(&Setup::default(), WITH_ENROLMENTS - 1);
     stage.silent = vec![1];
     approve(&stage.net, &mut stage.chain, OF_RULES, &everyone());
     stage.mine(run(0, EPOCH));

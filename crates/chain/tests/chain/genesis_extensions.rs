@@ -34,7 +34,7 @@ fn an_older_genesis_has_no_extensions_since_its_hash_would_not_cover_them() {
 
 #[test]
 fn the_hash_covers_the_extensions_that_are_set_and_no_others() {
-    let genesis = genesis(CHAIN_VERSION, r#"{"test_network": true, "basalt_min_work_bits": 9}"#);
+    let genesis = genesis(6, r#"{"test_network": true, "basalt_min_work_bits": 9}"#);
     let entries = vec![
         ("basalt_min_work_bits", Digest::of("genesis-extension", &9_u8)),
         ("test_network", Digest::of("genesis-extension", &true)),

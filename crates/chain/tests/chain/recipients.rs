@@ -3,11 +3,9 @@
 use bitcoin::ScriptBuf;
 use chain::testing::Kept;
 use chain::testing::{Network, Setup, account, recipient};
-use chain::{Added, Amended, Amendment, Block, CHAIN_VERSION, Chain, Genesis, Request, RequestError, Rules};
+use chain::{Added, Block, CHAIN_VERSION, Chain, Genesis, Request, RequestError, Rules};
 use primitives::{BasaltHeight, Digest, Epoch, Sats};
-use store::MemoryStore;
 
-use crate::amendments::{OF_RULES, approve, everyone};
 use crate::{body, offer, run};
 
 /// The chain does not derive addresses, so any script can stand for that of a set.
@@ -19,6 +17,11 @@ fn founded(version: u32, named: u8) -> Network {
     let mut net = Network::with(Genesis { version, ..Setup::default().genesis() });
     net.peg.named = Some((0..named).map(vault).collect());
     net
+}
+
+/// A network under the first rules, as a node sees it that parks no block for its recipients.
+fn unaware() -> Network {
+    Network::with(Genesis { version: 4, ..Setup::default().genesis() })
 }
 
 fn withdrawal(net: &Network, chain: &Chain, to: ScriptBuf) -> Request {
@@ -43,7 +46,7 @@ fn only_a_new_genesis_starts_under_the_second_rules_and_the_released_ones_keep_t
         let net = founded(version, 1);
         assert_eq!((net.id().0, net.chain().rules()), (Digest::of(tag, &*net.genesis).0, rules));
     }
-    assert_eq!(founded(CHAIN_VERSION, 1).chain().rules(), Rules::THIRD);
+    assert_eq!([6, CHAIN_VERSION].map(|it| founded(it, 1).chain().rules()), [Rules::THIRD, Rules::FOURTH]);
 }
 
 #[test]
@@ -78,19 +81,25 @@ fn the_rule_covers_every_set_up_to_the_holder_and_a_node_that_lacks_their_addres
 }
 
 #[test]
-fn a_running_network_takes_the_rule_with_the_block_after_its_amendment_comes_into_force() {
-    let (net, store) = (founded(4, 1), MemoryStore::shared());
-    let mut chain = net.open(store.clone());
-    approve(&net, &mut chain, Amendment { change: Amended::Rules(2), ..OF_RULES }, &everyone());
-    net.grow(&mut chain, run(0, net.genesis.params.epoch_blocks as usize - 1));
+fn under_the_first_rules_such_a_block_is_parked_too_unless_an_older_release_has_had_it_sealed() {
+    let net = founded(4, 1);
+    let (mut chain, older) = (net.chain(), unaware());
+    let (mut history, block) = (older.chain(), paying(&net, &chain, vault(0)));
+    older.feed(&mut history, [&block]);
+    let later = older.grow(&mut history, run(1, 12));
+    older.seal_deep(&mut history);
 
-    assert!(!is_parked(&net, &mut chain, vault(0)), "release 0.2.0 accepts this block");
-    assert!(is_parked(&net, &mut net.open(store), vault(0)));
+    assert_eq!(offer(&net, &mut chain, &block).unwrap(), Added::Parked);
+    net.feed(&mut chain, &later);
+    assert_eq!(chain.tip(), net.genesis.header().id());
+    chain.add_seal(history.last_seal().unwrap().clone()).unwrap();
+    chain.retry(Network::LATE, &net.peg);
+    assert_eq!((chain.sealed(), chain.tip()), (history.sealed(), history.tip()));
 }
 
 #[test]
 fn under_any_rules_the_mempool_drops_such_a_withdrawal_and_takes_it_neither_again_nor_from_a_reorg() {
-    let net = founded(4, 1);
+    let net = unaware();
     let (mut chain, mut rival) = (net.chain(), net.chain());
     let request = withdrawal(&net, &chain, vault(0));
     chain.submit(request.clone()).unwrap();

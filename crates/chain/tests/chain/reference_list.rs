@@ -20,7 +20,7 @@ fn network(version: u32) -> Network {
 }
 
 fn body(requests: Vec<Request>) -> Body {
-    Body { requests, ..Body::under(Rules::THIRD) }
+    Body { requests, ..Body::under(Rules::NEWEST) }
 }
 
 fn entry(request: &Request) -> RunEntry {

@@ -50,7 +50,7 @@ fn signed(net: &Network, commitment: Commitment, devices: u8, members: &[u8]) ->
 }
 
 fn carry(net: &Network, chain: &mut Chain, snapshot: &SignedSnapshot) -> Result<(), BlockError> {
-    let body = Body { annex: Annex::with(Rules::THIRD, Some(snapshot), &[]), ..Body::default() };
+    let body = Body { annex: Annex::with(Rules::NEWEST, Some(snapshot), &[]), ..Body::default() };
     offer(net, chain, &net.block(&chain.tip_header(), 0, body)).map(drop)
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use books::commitment::Prices;
 use books::step::Step;
 use chain::testing::{Network, account, device, producer};
-use chain::{Annex, Body, CHAIN_VERSION, Genesis, Rules, SignedSnapshot, Watch};
+use chain::{Annex, Body, Genesis, Rules, SignedSnapshot, Watch};
 use cosign::protocol::context::Action;
 use custody::testing::{MARKET_RATE, ScriptedBasalt, commitment, tell, transaction};
 use custody::{Custody, Event, snapshots};
@@ -29,7 +29,7 @@ fn made() -> (Network, Arc<MemoryStore>, SignedSnapshot) {
 fn made_after(
     mine: impl FnOnce(&mut ScriptedBasalt),
 ) -> ((Network, Arc<MemoryStore>, SignedSnapshot), ScriptedBasalt) {
-    let mut genesis = Genesis { version: CHAIN_VERSION, ..setup().genesis() };
+    let mut genesis = Genesis { version: 6, ..setup().genesis() };
     let mut basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
     mine(&mut basalt);
     let (net, store) = (Network::with(genesis), MemoryStore::shared());

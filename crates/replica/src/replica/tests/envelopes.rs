@@ -10,10 +10,7 @@ use crate::timeouts::REQUEST_BATCH_INTERVAL;
 const MALFORMED: (Verdict, Option<Misbehaviour>) = (Verdict::Reject, Some(Misbehaviour::Malformed));
 
 fn under_the_third_rules() -> Harness {
-    Harness::on(
-        Network::with(Genesis { version: chain::CHAIN_VERSION, ..Setup::default().genesis() }),
-        vec![],
-    )
+    Harness::on(Network::with(Genesis { version: 6, ..Setup::default().genesis() }), vec![])
 }
 
 fn batch(harness: &Harness, client: usize) -> Gossip {
