@@ -1,5 +1,6 @@
 //! Transactions that pay the right people, on the worst terms that a coordinator can hope to get signed.
 
+use cosign::coordinator::claim::Urgency;
 use cosign::coordinator::{bid, need};
 use cosign::protocol::message::{Report, ReportedPayout};
 use policy::fees;
@@ -69,7 +70,7 @@ fn sweep(view: &View, mempool: &MempoolView, attack: Attack, nth: usize) -> Opti
     let fee = match attack {
         Attack::ScriptSweep | Attack::BurnSweep => sweep.most_fee,
         Attack::BloatSweep => {
-            need::for_batch(view, mempool, &sweep.with_fee(Sats::ZERO).ok()?, sweep.size, &Default::default())
+            need::for_sweep(view, mempool, &sweep.with_fee(Sats::ZERO).ok()?, Urgency::Patient(Sats::MAX))
         }
         Attack::PadSweep => mempool.market.patient.fee_for(sweep.size),
         _ => view.genesis.params.replacement_rate.fee_for(sweep.size),

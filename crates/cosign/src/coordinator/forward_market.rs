@@ -5,9 +5,8 @@ use policy::view::chains::View;
 use primitives::{BasaltHeight, FeeRate};
 
 use super::ages::Ages;
+use super::claim::{Missed, Urgency};
 
-/// One or two blocks can leave a forward out by bad luck.
-const PASSED_OVER_AFTER_BLOCKS: u32 = 3;
 /// A forward that a reclaim may have voided is raised more than once only after so many, since a higher fee may not be what it lacks.
 const VOID_OR_STUCK_AFTER_BLOCKS: u32 = 18;
 
@@ -24,16 +23,16 @@ impl<'a> ForwardMarket<'a> {
         Self { estimate, height: view.books.height(), ages }
     }
 
-    /// The rate that `forward` needs. Blocks that leave it out show that the estimate is too low, so it must then pay a quarter more than
-    /// it does. Only its deposits' limits end that.
+    /// The blocks that have left `forward` out. If it may be void, they have turned down no rate.
+    pub(super) fn missed(self, forward: &PendingSweep) -> Missed {
+        let missed = Missed::by(forward, self.height);
+        let is_in_doubt = missed.blocks < VOID_OR_STUCK_AFTER_BLOCKS && self.ages.may_be_void(forward);
+        if is_in_doubt { Missed { rate: FeeRate::ZERO, ..missed } } else { missed }
+    }
+
+    /// The rate that `forward` needs. Only its deposits' limits end the raises.
     pub(super) fn asks_of(self, forward: &PendingSweep) -> FeeRate {
-        match self.height.0.saturating_sub(forward.entered.0) {
-            0..PASSED_OVER_AFTER_BLOCKS => self.estimate,
-            PASSED_OVER_AFTER_BLOCKS..VOID_OR_STUCK_AFTER_BLOCKS if self.ages.may_be_void(forward) => {
-                self.estimate.scaled(5, 4)
-            }
-            _ => self.estimate.max(forward.chunk_rate).scaled(5, 4),
-        }
+        Urgency::Forward.asks(self.estimate, self.missed(forward))
     }
 
     pub(super) fn will_mine(self, forward: &PendingSweep) -> bool {

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
-use books::basalt::{PendingPayout, PendingSweep};
+use books::basalt::{Estimate, PendingPayout, PendingSweep};
 use books::commitment::Commitment;
 use policy::fees;
 use policy::tx::forward::MAX_DEPOSITS;
@@ -17,8 +17,10 @@ use vault::SpendPath;
 
 use super::ages::Ages;
 use super::bid;
+use super::claim::Urgency;
 use super::forward_market::ForwardMarket;
 use super::plan::{self, Task};
+use super::sweep_bid::SweepBid;
 
 /// Two nodes may round the rate of one transaction differently.
 const ROUNDING: FeeRate = FeeRate::from_sat_per_kvb(2);
@@ -69,27 +71,42 @@ pub fn least_payout_rate(mempool: &MempoolView) -> FeeRate {
     if is_trusted { mempool.common_urgent } else { mempool.lowest_urgent }
 }
 
-/// For a sweep or a forward of `size`: the bid, or the cost of replacing rivals that underpay or give way.
-pub fn for_batch(view: &View, mempool: &MempoolView, spend: &Spend, size: VBytes, ages: &Ages) -> Sats {
-    let (market, bid) = match spend.is_forward() {
-        true => (mempool.highest_urgent, bid::forward_rate(mempool)),
-        false => (mempool.highest_patient, bid::sweep_rate(mempool, Sats::MAX)),
-    };
+/// For a forward of `size`: the bid, or the cost of replacing rivals that underpay or give way.
+pub fn for_forward(view: &View, mempool: &MempoolView, spend: &Spend, size: VBytes, ages: &Ages) -> Sats {
+    let (market, rivals) = (ForwardMarket::new(view, mempool.highest_urgent, ages), rivals(mempool, spend));
+    let coins = Vec::from_iter(spend.tx.input.iter().skip(1).map(|it| it.previous_output));
+    let may_evict =
+        gives_way(rivals.iter().copied().filter(|it| !market.is_stale(it)), &coins, &ages.overdue);
+    let raised = rivals.iter().map(|it| market.asks_of(it));
+    let rate = raised.fold(bid::forward_rate(mempool).scaled(17, 16), FeeRate::max);
+    to_evict(view, if may_evict { &rivals } else { &[] }, size).max(rate.fee_for(size))
+}
+
+/// The same for a sweep of that `urgency`.
+pub fn for_sweep(view: &View, mempool: &MempoolView, spend: &Spend, urgency: Urgency) -> Sats {
+    let market = Estimate { urgent: mempool.highest_urgent, patient: mempool.highest_patient };
+    // The coordinator may have seen lower estimates at the blocks that left a rival out.
+    let lately = Estimate::from(FeeRate::ZERO);
+    let bid =
+        SweepBid { view, mempool: &MempoolView { market, lately, ..*mempool }, from: &spend.vault, urgency };
+    let own = SweepBid { mempool: &MempoolView { lately, ..*mempool }, ..bid };
+    let (rivals, size) = (rivals(mempool, spend), spend.size);
+    let coins = Vec::from_iter(spend.tx.input.iter().skip(1).map(|it| it.previous_output));
+    let will_be_mined = rivals.iter().copied().filter(|it| bid.will_mine(it) && own.will_mine(it));
+    let may_evict = gives_way(will_be_mined, &coins, &BTreeSet::new());
+    let rate = bid.rate(&[]).scaled(17, 16).max(own.rate(&rivals) + ROUNDING);
+    to_evict(view, if may_evict { &rivals } else { &[] }, size).max(rate.fee_for(size))
+}
+
+fn rivals<'a>(mempool: &MempoolView<'a>, spend: &Spend) -> Vec<&'a PendingSweep> {
     let conflicts =
         |it: &&PendingSweep| spend.tx.input.iter().any(|input| it.coins.contains(&input.previous_output));
-    let rivals = Vec::from_iter(mempool.snapshot.sweeps.iter().filter(conflicts));
-    let for_forwards = ForwardMarket::new(view, market, ages);
-    let will_be_mined = rivals.iter().copied().filter(|it| match spend.is_forward() {
-        true => !for_forwards.is_stale(it),
-        false => it.chunk_rate >= market,
-    });
-    let coins = Vec::from_iter(spend.tx.input.iter().skip(1).map(|it| it.previous_output));
-    let may_evict = gives_way(will_be_mined, &coins, &ages.overdue);
-    let evicted =
-        rivals.iter().filter(|_| may_evict).map(|it| (it.chunk_rate + ROUNDING, it.with_descendants.fee));
-    let raised = rivals.iter().filter(|_| spend.is_forward()).map(|it| for_forwards.asks_of(it));
-    let rate = raised.fold(bid.scaled(17, 16), FeeRate::max);
-    bid::replacement_fee(evicted, size, &view.genesis.params).max(rate.fee_for(size))
+    mempool.snapshot.sweeps.iter().filter(conflicts).collect()
+}
+
+fn to_evict(view: &View, rivals: &[&PendingSweep], size: VBytes) -> Sats {
+    let evicted = rivals.iter().map(|it| (it.chunk_rate + ROUNDING, it.with_descendants.fee));
+    bid::replacement_fee(evicted, size, &view.genesis.params)
 }
 
 /// Whether `rivals` that will be mined give way to a transaction that moves `coins`. Each replacement costs more, so there must be few.

@@ -9,10 +9,11 @@
 //!
 //! - It accepts a high fee that more devices have asked for than can be hostile.
 //! - It accepts anything once two Basalt blocks have brought no progress on what it refused, but for a joint forward that wastes a
-//!   deposit's higher limit, for a forward that is a [trap](traps), for a fetch from signers who are away, and for a connector that would
-//!   strand an older set's deposits. That many devices must always have asked for one.
+//!   deposit's higher limit, for a forward that is a [trap](traps), for a fetch from signers who are away, for a connector that would
+//!   strand an older set's deposits, and for a sweep over `fee_cap` that nobody waits for. That many devices must always have asked for one.
 //! - In a halt it judges only the first of those. It judges nothing while it knows of no quorum itself.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
@@ -32,9 +33,11 @@ use vault::{SpendPath, Tier};
 
 use super::ages::Ages;
 use super::answers::Duty;
+use super::claim::Urgency;
 use super::connectors::Connectors;
 use super::forward_market::ForwardMarket;
 use super::routes;
+use super::sweep_bid::{self, SweepBid};
 use super::unresponsive::{SpendPaths, Unresponsive};
 use super::{bid, need, plan, traps};
 use crate::protocol::context::Context;
@@ -96,6 +99,16 @@ struct Ask {
     strands_deposits: bool,
 }
 
+impl Ask {
+    /// Keeps the most of each figure.
+    fn add(&mut self, other: Self) {
+        (self.rate, self.surplus) = (self.rate.max(other.rate), self.surplus.max(other.surplus));
+        self.is_costly_joint |= other.is_costly_joint;
+        self.is_futile_fetch |= other.is_futile_fetch;
+        self.strands_deposits |= other.strands_deposits;
+    }
+}
+
 impl Thrift {
     /// Takes note of what Basalt has mined and accepted.
     pub(super) fn update(&mut self, view: &View, mempool: &MempoolView) {
@@ -155,13 +168,8 @@ impl Thrift {
         let contested = spend.tx.input.first().map_or(OutPoint::null(), |input| input.previous_output);
         let surplus = spend.fee.saturating_sub(mempool.highest_urgent.fee_for(spend.size));
         let most = history.devices.entry(coordinator).or_default().most.entry(contested).or_default();
-        *most = Ask {
-            rate: rate.max(most.rate),
-            surplus: surplus.max(most.surplus),
-            is_costly_joint: is_costly_joint || most.is_costly_joint,
-            is_futile_fetch: fetch.is_err() || most.is_futile_fetch,
-            strands_deposits: strands_deposits || most.strands_deposits,
-        };
+        let is_futile_fetch = fetch.is_err();
+        most.add(Ask { rate, surplus, is_costly_joint, is_futile_fetch, strands_deposits });
         let most = |it: &Conduct| it.most.get(&contested).copied().unwrap_or_default();
         let is_backed = rate <= history.backed(view, |it| most(it).rate)
             && surplus <= history.backed(view, |it| most(it).surplus);
@@ -184,11 +192,14 @@ impl Thrift {
             fetch?;
         }
         require(!strands_deposits || needs_connector, Refusal::Wasteful)?;
+        let urgency = LazyCell::new(|| urgency(cx, view, mempool, terms, spend));
+        let is_over_cap = || SweepBid { view, mempool, from: &spend.vault, urgency: *urgency }.is_over_cap();
+        require(is_backed || rate <= view.params().fee_cap || !is_over_cap(), Refusal::Wasteful)?;
         // Only a payout has outputs by which a stranger could pin it.
         let underpays = duty == Duty::Payout && rate < need::least_payout_rate(mempool);
         let waiting = whose_turn(view, deposits.pool, duty);
         let ages = Ages::new(view, mempool, deposits.pool, &spend.vault, &waiting);
-        let overpays = (!is_backed && !conduct.may_need(view, mempool, terms, spend, &ages))
+        let overpays = (!is_backed && !conduct.may_need(view, mempool, terms, spend, &ages, || *urgency))
             || (!needs_this_connector && splits_needlessly(view, mempool, duty, spend, &ages));
         if overpays && (duty != Duty::Payout || bid::may_meet_consolidation(view, mempool)) {
             // A rival shows only those of its deposits that are asked about.
@@ -235,6 +246,18 @@ fn basis(view: &View, terms: &Terms, spend: &Spend) -> (BlockId, &'static [Tier]
     }
 }
 
+/// Who waits for `spend`, as this device sees it.
+fn urgency(cx: &Context, view: &View, mempool: &MempoolView, terms: &Terms, spend: &Spend) -> Urgency {
+    let terms = match terms {
+        Terms::Payout(_) => return Urgency::Payout,
+        Terms::Forward(_) | Terms::Joint(_) => return Urgency::Forward,
+        Terms::Sweep(terms) => terms,
+    };
+    let awaited = sweep_bid::awaited(cx, view, mempool, &Unresponsive::default());
+    let batch = sweep_bid::batches(view, &spend.vault, spend.spend_path, awaited).nth(terms.batch.into());
+    batch.map_or(Urgency::Patient(Sats::ZERO), |(_, urgency)| urgency)
+}
+
 /// The deposits that go first at the connectors of `duty`.
 fn whose_turn(view: &View, pool: &Pool, duty: Duty) -> Vec<Deposit> {
     let Duty::Forward(set) = duty else { return Vec::new() };
@@ -261,7 +284,7 @@ fn splits_needlessly(view: &View, mempool: &MempoolView, duty: Duty, spend: &Spe
     !is_first && (underpays || !connectors.may_spend(connector))
 }
 
-/// The size that a sweep or a forward pays for. The second set to sign a joint one cannot know the spend path of the first, whose
+/// The size that a forward pays for. The second set to sign a joint one cannot know the spend path of the first, whose
 /// devices have judged the fee already.
 fn priced_size(view: &View, terms: &Terms, spend: &Spend) -> VBytes {
     let Terms::Joint(terms) = terms else { return spend.size };
@@ -304,7 +327,7 @@ fn is_costly_joint(cx: &Context, view: &View, mempool: &MempoolView, terms: &Ter
         |set| Some((set, Unresponsive::default().spend_paths(cx, set, view.open_tiers(set), &[])?.cheapest));
     let overpays = |(first, second)| {
         let size = joint::size_by(first, second, Load::of(view, from.epoch(), &spend.deposits));
-        spend.fee > need::for_batch(view, mempool, spend, size, &Ages::default())
+        spend.fee > need::for_forward(view, mempool, spend, size, &Ages::default())
     };
     spend.deposits.iter().any(|it| charge > it.affordable_above_market())
         && cheapest(from).zip(cheapest(home)).is_some_and(overpays)
@@ -361,9 +384,19 @@ impl Conduct {
         terms: &Terms,
         spend: &Spend,
         ages: &Ages,
+        urgency: impl Fn() -> Urgency,
     ) -> bool {
-        let Terms::Payout(terms) = terms else {
-            return spend.fee <= need::for_batch(view, mempool, spend, priced_size(view, terms, spend), ages);
+        let terms = match terms {
+            Terms::Payout(terms) => terms,
+            // Finding out who waits for it takes a payout's plan, and most sweeps ask for no more than any may.
+            Terms::Sweep(_) => {
+                let is_needed = |urgency| spend.fee <= need::for_sweep(view, mempool, spend, urgency);
+                return is_needed(Urgency::Patient(Sats::MAX)) || is_needed(urgency());
+            }
+            Terms::Forward(_) | Terms::Joint(_) => {
+                let size = priced_size(view, terms, spend);
+                return spend.fee <= need::for_forward(view, mempool, spend, size, ages);
+            }
         };
         let is_needed_in = |mempool| spend.fee <= need::for_payout(view, &mempool, terms.relies_on, spend);
         is_needed_in(*mempool) || is_needed_in(mempool.with(view.books, self.payout.as_ref()))

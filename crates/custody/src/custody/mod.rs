@@ -65,7 +65,6 @@ use deposits::tracker::Tracker;
 use policy::view::announcement::Announcement;
 use policy::view::pool::Pool;
 
-use crate::status::diagnosis::Diagnosis;
 use crate::status::recycle::Recycle;
 use crate::timeouts;
 
@@ -115,7 +114,7 @@ pub struct Custody {
     awaited_settlement: Option<Height>,
     vaults: Vaults,
     mempool: Mempool,
-    diagnosis: Cell<Option<Diagnosis>>,
+    planned_delay: Cell<Option<payouts::PlannedDelay>>,
     forward_waits: RefCell<forward_waits::ForwardWaits>,
     late_sweeps: RefCell<Arc<sweep_waits::LateSweeps>>,
     poller: Poller,
@@ -158,7 +157,7 @@ impl Custody {
             awaited_settlement: None,
             vaults: Vaults::open(store.clone(), signer.keys().collect()),
             mempool: Mempool::default(),
-            diagnosis: Cell::default(),
+            planned_delay: Cell::default(),
             forward_waits: RefCell::default(),
             late_sweeps: RefCell::default(),
             poller: Poller::default(),

@@ -4,15 +4,23 @@ use books::baton::Baton;
 use books::records::PayoutRecord;
 use chain::{Chain, Peg};
 use cosign::coordinator::Coordinator;
+use cosign::coordinator::plan::{self, Task};
 use cosign::signer::costly::CostlyPayout;
 use policy::tx::delay::Delay;
 use policy::view::mempool::Bump;
-use primitives::{Millis, Now, Seq};
-use vault::Vault;
+use primitives::{Epoch, Millis, Now, Seq};
+use vault::{SpendPath, Vault};
 
 use super::Custody;
-use crate::status::diagnosis::{Diagnosis, diagnose};
 use crate::timeouts;
+
+/// The last answer of [`plan::delay`]. It takes a payout's plan, and the later payments are, the more people ask.
+#[derive(Clone, Copy)]
+pub(super) struct PlannedDelay {
+    /// All that it depends on: Basalt's block, the mempool's version, where the baton goes, and the question.
+    of: (bitcoin::BlockHash, u64, Epoch, Task, SpendPath),
+    delay: Option<Delay>,
+}
 
 /// The mined and pending payouts, and what delays the next.
 #[derive(Clone, Copy)]
@@ -80,8 +88,8 @@ impl<'a> Payouts<'a> {
         self.custody.mempool.bump(self.custody.basalt().baton()?.outpoint)
     }
 
-    /// Why a saved withdrawal cannot be paid now even if all signers are there, if that is so. A device also knows when the reserve
-    /// is too small for the spend path that is left.
+    /// The bound that keeps a saved withdrawal from being paid now, if there is one. A device gives that of the spend path which it would
+    /// use. Any other node cannot tell who is away, and gives that of the key path.
     pub fn delay(self, chain: &Chain, now: Now) -> Option<Delay> {
         let custody = self.custody;
         let Some((view, mempool)) = custody.view(chain).filter(|_| custody.basalt().is_followed(now)) else {
@@ -90,18 +98,23 @@ impl<'a> Payouts<'a> {
         if mempool.estimate.is_none() {
             return Some(Delay::NoEstimate);
         }
-        // In an emergency, payments do not wait for seals.
-        let relies_on = if view.is_emergency() { chain.deep() } else { chain.sealed() };
-        let of = (view.books.block(), mempool.version, relies_on, view.destination());
-        let known = custody.diagnosis.get().filter(|known| known.of == of);
-        let diagnosis =
-            known.unwrap_or_else(|| Diagnosis { of, delay: diagnose(&view, &mempool, relies_on) });
-        custody.diagnosis.set(Some(diagnosis));
-        let estimates_differ = custody.coordinator.as_ref().is_some_and(Coordinator::estimates_differ);
-        let shortage = custody.coordinator.as_ref().and_then(Coordinator::shortage);
-        match diagnosis.delay {
-            None | Some(Delay::AwaitingSweeps | Delay::Gathering) if shortage.is_some() => shortage,
-            delay => delay.or(estimates_differ.then_some(Delay::EstimatesDiffer)),
+        let (coordinator, relies_on) = (custody.coordinator.as_ref(), view.payable());
+        let (task, spend_path) = match coordinator.and_then(Coordinator::last_turn) {
+            Some((task, spend_path)) => (task.at(relies_on), spend_path),
+            None => (Task::up_to(relies_on), SpendPath::KeyPath),
+        };
+        let of = (view.books.block(), mempool.version, view.destination(), task, spend_path);
+        let known = custody.planned_delay.get().filter(|known| known.of == of);
+        let planned = known
+            .unwrap_or_else(|| PlannedDelay { of, delay: plan::delay(&view, &mempool, task, spend_path) });
+        custody.planned_delay.set(Some(planned));
+        let mut sweep_bounds = coordinator.into_iter().flat_map(Coordinator::sweep_bounds).map(|(_, it)| it);
+        match planned.delay {
+            Some(Delay::AwaitingSweeps) => {
+                sweep_bounds.find(|&it| it == Delay::SmallFeeOutput).or(planned.delay)
+            }
+            None => coordinator.is_some_and(Coordinator::estimates_differ).then_some(Delay::EstimatesDiffer),
+            delay => delay,
         }
     }
 

@@ -1,13 +1,15 @@
 //! Answers to "is the money all there?".
 
+use books::coins::Address;
 use books::records::Balance;
 use chain::Chain;
 use policy::tx::budget::{self, FeeBudget, RescueRates};
+use policy::tx::delay::Delay;
 use policy::tx::fee_outputs::Planner;
+use policy::tx::funding;
 use primitives::{FeeRate, Now, Sats};
 
 use super::Custody;
-use crate::status::diagnosis::sweeps_lack;
 
 /// The balance sheet, and what the reserve can pay for.
 #[derive(Clone, Copy)]
@@ -89,13 +91,21 @@ impl Reserve<'_> {
         (self.custody.basalt().market_rate()? > covered).then_some(covered)
     }
 
+    /// The bound that holds up the sweeps of `address`: that on their fee outputs, or the one that has stopped this device's bid.
+    pub fn sweep_bound(self, chain: &Chain, address: Address) -> Option<Delay> {
+        let (view, mempool) = self.custody.view(chain)?;
+        let is_here = |&(set, _): &(_, _)| view.vault_of(set).is_some_and(|it| address == it.into());
+        let of_bid = || Some(self.custody.coordinator.as_ref()?.sweep_bounds().find(is_here)?.1);
+        funding::bound(&view, address, mempool.market.urgent).or_else(of_bid)
+    }
+
     /// Whether coins that are worth sweeping stay at an old address because the reserve is at its floor.
     pub fn is_at_floor(self, chain: &Chain) -> bool {
         self.custody.follower.books().is_some_and(|books| {
             let params = chain.params_at(chain.sealed().height);
             let budget = FeeBudget::of(books, self.loss(chain), &params).sweeps;
             budget < books.limit().under(params.daily_fee_limit).left_for_sweeps()
-                && sweeps_lack(&Planner::as_posted(&self.custody.genesis, books), budget)
+                && Planner::as_posted(&self.custody.genesis, books).is_beyond(budget)
         })
     }
 }

@@ -95,6 +95,8 @@ pub(crate) struct Bench {
     pub(crate) skew: BTreeMap<Key, u64>,
     /// Nodes whose servers have no estimate.
     pub(crate) without_estimate: BTreeSet<Key>,
+    /// Whether the servers answer as Bitcoin Core 30, which has no chunks.
+    pub(crate) lacks_chunks: bool,
     /// Whether every poll of the mempool fails.
     pub(crate) hides_mempool: bool,
     /// Whether those polls fail that ask for sweeps.
@@ -124,6 +126,7 @@ pub(crate) struct Bench {
     /// The names in `nodes` of second machines, and the keys that they hold.
     twins: BTreeMap<Key, Key>,
     jobs: u64,
+    transfers: u64,
     faucet: Faucet,
     inbox: VecDeque<(Key, Event)>,
     long_polls: Vec<(Key, wire::Request)>,
@@ -239,11 +242,13 @@ impl Bench {
             fetched: Vec::new(),
             twins: BTreeMap::new(),
             jobs: 0,
+            transfers: 0,
             requested: Vec::new(),
             announced: BTreeSet::new(),
             proposals: Vec::new(),
             skew: BTreeMap::new(),
             without_estimate: BTreeSet::new(),
+            lacks_chunks: false,
             hides_mempool: false,
             hides_sweeps: false,
             failing_lookups: BTreeSet::new(),
@@ -326,13 +331,25 @@ impl Bench {
 
     /// Asks for a withdrawal to any script.
     pub(crate) fn request(&mut self, script: ScriptBuf, amount: u64) {
-        let nonce = self.requested.len() as u64;
+        let nonce = self.requested.len() as u64 + self.transfers;
         let request = Request::withdraw(self.network.id(), &account(0), nonce, script.clone(), Sats(amount));
         self.chain.submit(request).unwrap();
         self.requested.push(TxOut { value: Amount::from_sat(amount), script_pubkey: script });
         if self.chain.pending_count() >= 500 {
             self.grow(1);
         }
+    }
+
+    /// Seals so many transfers that open accounts. Their fees reach the books only with a payout.
+    pub(crate) fn open_accounts(&mut self, count: u64) {
+        for _ in 0..count {
+            let (nonce, to) =
+                (self.requested.len() as u64 + self.transfers, account(100 + self.transfers as usize));
+            let request = Request::transfer(self.network.id(), &account(0), nonce, to.key(), Sats(5_000));
+            self.chain.submit(request).unwrap();
+            self.transfers += 1;
+        }
+        self.save(&[]);
     }
 
     /// Records and seals withdrawals, and gives the signers a moment.
@@ -413,7 +430,11 @@ impl Bench {
 
     /// A stranger's payment, into the mempool.
     pub(crate) fn send(&mut self, outputs: &[TxOut]) -> OutPoint {
-        let tx = self.faucet.pay(&self.ledger, outputs, None).unwrap();
+        self.send_at(outputs, None)
+    }
+
+    pub(crate) fn send_at(&mut self, outputs: &[TxOut], sat_per_vb: Option<u64>) -> OutPoint {
+        let tx = self.faucet.pay(&self.ledger, outputs, sat_per_vb.map(Rate::from_sat_per_vb)).unwrap();
         OutPoint::new(self.ledger.submit(tx).unwrap(), 0)
     }
 
@@ -771,7 +792,9 @@ impl Bench {
             wire::Request::Mempool { coins, .. } if self.hides_sweeps && !coins.is_empty() => {
                 Reply::Mempool(Err(wire::Failure::outage()))
             }
-            wire::Request::Mempool { baton, coins } => Reply::Mempool(Ok(snapshot(ledger, baton, &coins))),
+            wire::Request::Mempool { baton, coins } => {
+                Reply::Mempool(Ok(snapshot(ledger, baton, &coins, self.lacks_chunks)))
+            }
             wire::Request::Outputs(outpoints) => {
                 let utxo = |outpoint| {
                     let (output, confirmations) = ledger.confirmed(&outpoint)?;
@@ -827,19 +850,23 @@ fn spends_from(terms: &Terms) -> Option<Epoch> {
     }
 }
 
-fn snapshot(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> MempoolSnapshot {
+fn snapshot(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint], lacks_chunks: bool) -> MempoolSnapshot {
     let mempool = ledger.mempool();
     let load =
         |entry: &basalt::Entry| PackageStats { count: 1, size: VBytes(entry.vbytes), fee: entry.fee.into() };
     let rate = |target: u16| FeeRate::from_sat_per_kvb(ledger.estimate_rate(target.into()).sat_per_kvb());
-    let chunk_rate = |txid| {
-        mempool.chunk_of(txid).map_or(FeeRate::ZERO, |it| FeeRate::of(it.fee.into(), VBytes(it.vbytes)))
+    let chunk_rate = |entry: &basalt::Entry| {
+        let ancestors: PackageStats = mempool.with_ancestors(entry.txid).into_iter().map(load).sum();
+        match mempool.chunk_of(entry.txid).filter(|_| !lacks_chunks) {
+            Some(chunk) => FeeRate::of(chunk.fee.into(), VBytes(chunk.vbytes)),
+            None => load(entry).rate_without_chunks(ancestors.fee, ancestors.size),
+        }
     };
     let payout = mempool.spender(&baton).map(|entry| PendingPayout {
         tx: Arc::new((&*entry.tx).into()),
         own: load(entry),
         with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
-        chunk_rate: chunk_rate(entry.txid),
+        chunk_rate: chunk_rate(entry),
         entered: BasaltHeight(entry.height),
         spent: Vec::from_iter(
             PendingPayout::may_be_own(&(&*entry.tx).into())
@@ -855,7 +882,7 @@ fn snapshot(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> MempoolSnap
                 txid: entry.txid,
                 coins: Vec::new(),
                 with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
-                chunk_rate: chunk_rate(entry.txid),
+                chunk_rate: chunk_rate(entry),
                 entered: BasaltHeight(entry.height),
             })
             .coins

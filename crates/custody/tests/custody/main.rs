@@ -5,6 +5,7 @@
 mod accepting;
 mod aged_deposits;
 mod attribution;
+mod awaited_sweeps;
 mod backlog;
 mod bench;
 mod boundaries;
@@ -43,6 +44,7 @@ mod left_behind;
 mod losses;
 mod missed_elections;
 mod named_payments;
+mod near_empty;
 mod old_keys;
 mod older_entries;
 mod overdue;

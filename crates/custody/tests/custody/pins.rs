@@ -526,3 +526,43 @@ fn a_node_that_never_read_the_undone_blocks_does_not_call_their_payouts_a_pin() 
 
     assert_ne!(bench.delay(), Some(Delay::Pinned), "a recipient is blamed");
 }
+
+#[test]
+fn a_child_that_also_pays_for_another_parent_holds_nothing_up_at_bitcoin_core_30() {
+    let mut bench = vault(5);
+    bench.lacks_chunks = true;
+    bench.save(&[COIN]);
+    let (payment, script) = (newest_payment(&bench), open_script(0));
+    let stuck = bench.send_at(&[output(script.to_p2wsh(), COIN), filler::padding(20_000)], Some(1));
+    let change = output(script.to_p2wsh(), 2 * COIN - 90_000);
+    bench.ledger.submit(spending(&[payment, stuck], &script, vec![change])).unwrap();
+    bench.ledger.set_market_rate(Rate::from_sat_per_vb(8));
+    bench.save(&[10_000; 400]);
+    assert_eq!(blocks_until_paid(&mut bench), 1);
+}
+
+/// The withdrawal takes a few small coins, so the baton is left no more than its cushion.
+fn pinned_over_the_cap(found: fn(&[u64], u64, Params) -> Bench) -> Bench {
+    let mut bench = found(&[&[10 * COIN][..], &[COIN / 10; 300]].concat(), 10 * COIN, Params::default());
+    bench.set_market(1_500);
+    bench.mine(1);
+    bench.save(&[12 * COIN]);
+    pin(&mut bench, 95_000 * 1_500);
+    bench.set_market(1_650);
+    bench
+}
+
+#[test]
+fn a_pin_is_evicted_in_a_market_over_the_cap_too() {
+    assert!(blocks_until_paid(&mut pinned_over_the_cap(Bench::newest)) <= 5);
+}
+
+#[test]
+fn under_older_rules_the_cushion_is_named_as_what_keeps_that_pin_in_place() {
+    let mut bench = pinned_over_the_cap(Bench::with);
+    (0..6).for_each(|_| next_block(&mut bench));
+    assert_eq!(bench.delay(), Some(Delay::SmallCushion));
+
+    crate::deposits::amend_the_rules(&mut bench, chain::Rules::FOURTH);
+    assert_eq!(blocks_until_paid(&mut bench), 1);
+}

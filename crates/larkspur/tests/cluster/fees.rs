@@ -150,8 +150,12 @@ async fn an_alarm_says_that_an_overdue_withdrawal_keeps_the_baton_from_the_set_i
     let mut stage = Stage::open(play).await;
     let overdue = |status: &Status| status.alarms.iter().find(|it| it.name == "withdrawal_overdue").cloned();
     stage.set_market(UNAFFORDABLE_MARKET).await;
-    stage.holds(5, DelayCause::ReserveEmpty).await;
+    let status = stage.holds(5, DelayCause::ReserveEmpty).await;
+    assert!(!alarms(&status).contains(&"payment_late"));
     stage.mine_basalt(20).await;
+    stage
+        .until_all("every node says that it is late", |status| alarms(status).contains(&"payment_late"))
+        .await;
     assert_eq!(overdue(&stage.status().await), None, "no other set is in office yet");
 
     let epoch = stage.elect(&stage.keys_of(1), 1).await;
@@ -164,7 +168,11 @@ async fn an_alarm_says_that_an_overdue_withdrawal_keeps_the_baton_from_the_set_i
     stage.set_market(5).await;
     stage.pays_in_the_next_block().await;
     stage.hand_over(epoch).await;
-    stage.until_all("the alarm ends", |status| overdue(status).is_none()).await;
+    stage
+        .until_all("the alarm ends", |status| {
+            overdue(status).is_none() && !alarms(status).contains(&"payment_late")
+        })
+        .await;
     stage.close().await;
 }
 

@@ -3,8 +3,9 @@
 //! The payout's fee and its fee outputs may each take half, so together they never touch what is owed. Each is also held to its
 //! half of the [daily limit](books::limit).
 
+use books::coins::Address;
 use books::ledger::Books;
-use chain::Params;
+use chain::{Params, Rules};
 use primitives::{FeeRate, Sats, VBytes};
 
 use super::delay::Delay;
@@ -17,6 +18,12 @@ const AMPLE_FLOOR: VBytes = VBytes(10_000_000);
 
 /// A payout may spend this fraction of the reserve on evicting a pin: half of the cushion, which is half of the reserve.
 const RESCUE_DIVISOR: u64 = 4;
+
+/// The baton keeps enough for a payout and a sweep of one coin, by the key path and with room to spare.
+const LEAST_BALANCE: VBytes = VBytes(2_000);
+/// A payout prepares for a market of this many times its own rate, if that is over `fee_cap`. The band reaches a quarter above that rate,
+/// and fee outputs may take half of the cushion.
+const MARKET_FACTOR: u64 = 2;
 
 /// What the next payout may spend.
 #[derive(Clone, Copy)]
@@ -38,24 +45,49 @@ pub struct FeeBudget {
 
 impl FeeBudget {
     pub fn of(books: &Books, loss: Sats, params: &Params) -> Self {
-        Self::at_price(books, loss, params, books.baton().prices.rate)
+        Self::at_price(books, loss, params, books.baton().prices.rate, params.fee_cap, Sats::ZERO)
     }
 
-    /// For a payout that posts `price`.
-    pub(crate) fn at_price(books: &Books, loss: Sats, params: &Params, price: FeeRate) -> Self {
+    /// For a payout that posts `price`, prepares for a market of `highest`, and books an `income` of sealed fees.
+    ///
+    /// The income pays for no fee output, since the books hold those to half of the reserve that stood before the payout.
+    pub(crate) fn at_price(
+        books: &Books,
+        loss: Sats,
+        params: &Params,
+        price: FeeRate,
+        highest: FeeRate,
+        income: Sats,
+    ) -> Self {
         let (reserve, limit) = (books.spendable_reserve(loss), books.limit().under(params.daily_fee_limit));
         let mut floor = Sats(params.reserve_target.0 / FLOOR_DIVISOR);
         if is_recycle_overdue(books, reserve) {
             floor = floor.min(price.fee_for(AMPLE_FLOOR));
         }
-        let any_pin = params.fee_cap.fee_for(params.max_cluster_size);
+        let any_pin = highest.fee_for(params.max_cluster_size);
         Self {
-            fee: half(reserve).min(limit.left_for_payouts()),
+            fee: half(reserve + income).min(limit.left_for_payouts()),
             sweeps: half(reserve.saturating_sub(floor)).min(limit.left_for_sweeps()),
             urgent_sweeps: half(reserve).min(limit.left_for_sweeps()),
-            cushion: half(reserve).min(any_pin.saturating_mul(2)),
+            cushion: half(reserve + income).min(any_pin.saturating_mul(2)),
         }
     }
+}
+
+/// The highest market that a payout at `rate` prepares for. Payouts go on above `fee_cap`, but older rules still take that for the highest.
+pub(crate) fn highest_market(rules: Rules, params: &Params, rate: FeeRate) -> FeeRate {
+    match rules.cushions_any_market() {
+        true => params.fee_cap.max(rate.scaled(MARKET_FACTOR, 1)),
+        false => params.fee_cap,
+    }
+}
+
+/// What a baton that goes `to` that address keeps, however small the reserve, so that it can fund a sweep in a market of `highest`.
+///
+/// Users' fees refill the reserve without bringing a coin to the baton. It keeps no more than the vault has left at other addresses.
+pub(crate) fn least_balance(books: &Books, loss: Sats, to: Address, highest: FeeRate) -> Sats {
+    let all = books.balance(loss).owed + books.secure_reserve(loss);
+    highest.fee_for(LEAST_BALANCE).min(all.saturating_sub(books.baton().amount + books.at(to).value))
 }
 
 /// Whether more than the `reserve` lies two or more sets behind the baton. Operators have then had a whole epoch to top it up.

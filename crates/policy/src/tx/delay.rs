@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Why saved withdrawals are not being paid although their signers may be there.
+/// Why saved withdrawals are not being paid, or coins not swept, although their signers may be there.
 ///
-/// Refusals carry it over the wire, where the number 1 is not in use.
+/// Refusals carry it over the wire, where the number 1 is not in use. Those after `NoEstimate` stop only a coordinator's bid. No refusal
+/// may carry one, since release 0.4.0 could not decode it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -46,4 +47,22 @@ pub enum Delay {
     /// The node can neither plan nor sign a payout.
     #[error("this node's Basalt server has no fee estimate, and a signer without one signs no payout")]
     NoEstimate,
+    /// The reserve could pay for evicting a pin, but the baton holds too little of it.
+    #[error(
+        "the baton holds too little to evict a pin in a market over `fee_cap`; version 4 of the rules lifts that bound"
+    )]
+    SmallCushion,
+    /// The allowance does not cover a consolidation that is in the way yet.
+    #[error(
+        "a stranded consolidation holds a coin of the next payout, which evicts it after at most four blocks"
+    )]
+    Consolidation,
+    /// A sweep cannot pay what Basalt asks.
+    #[error(
+        "a sweep's fee output is too small for the market; a payout sends a larger one after three blocks"
+    )]
+    SmallFeeOutput,
+    /// Nobody waits for a sweep, and the market is high.
+    #[error("sweeps that nobody waits for are put off while the market is over `fee_cap`")]
+    OverCap,
 }

@@ -75,7 +75,7 @@ pub(crate) fn total(outputs: &[Planned]) -> Sats {
 /// What one payout has for fee outputs. Whatever it spends comes out of both budgets.
 #[derive(Clone, Copy)]
 pub(crate) struct Means {
-    /// How much the next withdrawal waits for.
+    /// How much saved withdrawals wait for.
     pub(crate) awaited: Sats,
     /// The budget for moving that.
     pub(crate) urgent: Sats,
@@ -157,6 +157,11 @@ impl<'a> Planner<'a> {
     /// The fee outputs that `budget` buys while no withdrawal waits.
     pub fn plan(&self, budget: Sats) -> Vec<Planned> {
         self.plan_within(Means { awaited: Sats::ZERO, urgent: Sats::ZERO, ordinary: budget })
+    }
+
+    /// Whether some old address has a coin that is worth sweeping, and `budget` buys it no fee output.
+    pub fn is_beyond(&self, budget: Sats) -> bool {
+        self.plan(budget).is_empty() && !self.plan(Sats::MAX).is_empty()
     }
 
     /// One output for each batch until the budgets are used up. What is awaited is brought by the batches with the largest coins, which

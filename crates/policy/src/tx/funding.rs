@@ -8,8 +8,11 @@ use books::coins::{Address, FeeOutput, Holding};
 use books::ledger::Books;
 use chain::Genesis;
 use itertools::Itertools;
-use primitives::Sats;
+use primitives::{FeeRate, Sats};
 
+use super::budget::{self, FeeBudget};
+use super::delay::Delay;
+use super::fee_outputs::Planner;
 use super::sizes::batch_len;
 use crate::view::chains::View;
 
@@ -72,6 +75,29 @@ pub fn batches_left(view: &View, address: Address) -> usize {
     let holding = view.books.at(address);
     let (movers, _) = sort_out(holding, view.books.baton().address);
     (holding.largest_first().len() / batch_len(view.genesis)).saturating_sub(movers.len())
+}
+
+/// Whether the blocks that a fee output gets for its sweep have moved any coin from `address`.
+pub fn has_moved(books: &Books, address: Address) -> bool {
+    books.swept(address, FRESH_BLOCKS).any(|it| it.coins > 0)
+}
+
+/// What keeps payouts in this `market` from funding the sweeps of `address`, if nobody waits for them.
+pub fn bound(view: &View, address: Address, market: FeeRate) -> Option<Delay> {
+    let (planner, holding) = (Planner::as_posted(view.genesis, view.books), view.books.at(address));
+    let (params, dust) = (&view.params(), planner.dust_limit(address));
+    let coins = || holding.amounts_up_to(Sats::MAX).take_while(|&it| it > dust);
+    let budget = FeeBudget::of(view.books, view.loss, params).sweeps;
+    // It is not enough to ask whether the limit buys any fee output, since each block restores enough for a tiny one.
+    let is_too_little = || budget + holding.in_fee_outputs() < planner.by_key_path(coins().count());
+    match budget::shortage(budget, view.limit().left_for_sweeps()) {
+        Delay::ReserveEmpty if planner.is_beyond(budget) => Some(Delay::ReserveEmpty),
+        _ if coins().next().is_none() => None,
+        _ if market > params.fee_cap && view.books.coins_with_deposits(address).is_empty() => {
+            Some(Delay::OverCap)
+        }
+        bound => (bound == Delay::FeeLimit && is_too_little()).then_some(bound),
+    }
 }
 
 /// Whether it holds more than a connector, and no fee output that sweeps have yet to get their turn at.

@@ -6,6 +6,7 @@
 
 mod choice;
 mod connectors;
+mod income;
 mod waiting;
 
 use bitcoin::{OutPoint, TxOut};
@@ -15,11 +16,13 @@ use books::commitment::{Commitment, Handover, Skipped};
 use books::limit::Limit;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Lookup::Found;
-use chain::{Params, Rules, Withdrawal};
+use chain::{Params, Queue, Rules, Withdrawal};
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Sats, Seq, VBytes};
 use vault::{SignerSet, SpendPath, Vault};
 
 use self::choice::Choice;
+use self::income::Income;
+pub use self::waiting::awaited;
 use super::budget::{self, FeeBudget, half};
 use super::delay::Delay;
 use super::fee_outputs::{Planned, Planner, total};
@@ -68,6 +71,8 @@ pub struct Payout<'a> {
     pub size: VBytes,
     least_fee: Sats,
     pub most_fee: Sats,
+    /// What keeps its fee from being more than that.
+    pub bound: Delay,
     /// The next withdrawal after its payments.
     pub paid: Seq,
     pub fee_outputs: usize,
@@ -88,11 +93,7 @@ impl<'a> Payout<'a> {
         let from = view.vault_at(baton.address).ok_or(Refusal::UnknownEpoch)?;
         let to = view.vault_of(terms.to).ok_or(Refusal::UnknownEpoch)?;
         let connectors = connectors::outputs(view, terms, from, to)?;
-        let more_than_fit = params.max_tx_size.0 / SMALLEST_PAYMENT_BYTES + 1;
-        let queue = view
-            .chain
-            .queue(baton.paid, terms.relies_on, more_than_fit as usize)
-            .ok_or(Refusal::NotSealed)?;
+        let queue = due(view, terms.relies_on).ok_or(Refusal::NotSealed)?;
         let commitment = Commitment {
             paid: baton.paid,
             relies_on: terms.relies_on,
@@ -103,7 +104,7 @@ impl<'a> Payout<'a> {
             handover: handover(view, from, to, terms.relies_on)?,
         };
 
-        let builder = Builder::new(view, params, terms, from, connectors, &commitment);
+        let builder = Builder::new(view, params, terms, (from, to), connectors, &commitment, &queue);
         let planner = Planner {
             genesis: view.genesis,
             books: view.books,
@@ -111,8 +112,10 @@ impl<'a> Payout<'a> {
             posted: commitment.prices.rate,
             taken: 0,
         };
-        let Choice { draft, fee_outputs, delay, fee_budget, is_fetch } = builder.choose(planner, &queue)?;
+        let Choice { draft, fee_outputs, delay, bound, fee_budget, is_fetch } =
+            builder.choose(planner, &queue)?;
         let does_something = draft.payments > 0
+            || builder.refills_reserve(delay)
             || !fee_outputs.is_empty()
             || (delay == Some(Delay::Gathering) && draft.inputs > 1)
             || !builder.connectors.is_empty()
@@ -123,6 +126,7 @@ impl<'a> Payout<'a> {
         // the withdrawal that would settle that block. So a payout may do just that, once the last one's block is final.
         let sealed = view.chain.sealed().height;
         let settles = delay.is_none() && baton.relies_on.height <= sealed && sealed < terms.relies_on.height;
+        let delay = bound.or(delay);
         require(does_something || settles, delay.map_or(Refusal::NothingNew, Refusal::Delayed))?;
 
         let paid = baton.paid.plus(draft.payments as u64);
@@ -133,7 +137,8 @@ impl<'a> Payout<'a> {
         outputs.extend(queue.iter().take(draft.payments).map(payment));
         outputs.extend(fee_outputs.iter().map(Planned::output).chain(builder.connectors.clone()));
         let (least_fee, change) = (builder.fee(draft), builder.change(draft));
-        let from_baton = half(change).min(change.saturating_sub(SMALLEST_COIN));
+        let by_change = least_fee + half(change).min(change.saturating_sub(SMALLEST_COIN));
+        let by_budget = fee_budget + draft.user_fees;
         Ok(Self {
             from,
             to,
@@ -143,7 +148,11 @@ impl<'a> Payout<'a> {
             remainder: least_fee + change,
             size: builder.size(draft),
             least_fee,
-            most_fee: (least_fee + from_baton).min(fee_budget + draft.user_fees),
+            most_fee: by_change.min(by_budget),
+            bound: match by_change < by_budget {
+                true => builder.bound_on_cushion(),
+                false => budget::shortage(fee_budget, builder.limit.left_for_payouts()),
+            },
             paid,
             fee_outputs: fee_outputs.len(),
             for_fetching: is_fetch.then_some(draft.in_fee_outputs),
@@ -160,6 +169,12 @@ impl<'a> Payout<'a> {
         let outputs = [baton].into_iter().chain(self.outputs.iter().cloned()).collect();
         Ok(Spend::new(self.from, self.spend_path, &self.inputs, outputs))
     }
+}
+
+/// The unpaid withdrawals up to `relies_on`, as far as one payout can look: one more than fit.
+fn due(view: &View, relies_on: BlockId) -> Option<Queue> {
+    let more_than_fit = view.genesis.params.max_tx_size.0 / SMALLEST_PAYMENT_BYTES + 1;
+    view.chain.queue(view.books.baton().paid, relies_on, more_than_fit as usize)
 }
 
 /// The rules in force at `relies_on`, if the books, which read only Basalt, have yet to learn them from a payout.
@@ -231,7 +246,13 @@ struct Builder<'a> {
     view: &'a View<'a>,
     terms: &'a PayoutTerms,
     from: &'a Vault,
+    rules: Rules,
     budget: FeeBudget,
+    income: Income,
+    /// See [`budget::highest_market`].
+    highest_market: FeeRate,
+    /// What its payments leave in the baton if the reserve can pay for the sweeps that make up for it. See [`budget::least_balance`].
+    least_balance: Sats,
     limit: Limit,
     /// The baton, then the coins beside it that pay for their inputs, largest first: more than can fit.
     inputs: Vec<(OutPoint, Sats)>,
@@ -245,9 +266,10 @@ impl<'a> Builder<'a> {
         view: &'a View<'a>,
         params: &Params,
         terms: &'a PayoutTerms,
-        from: &'a Vault,
+        (from, to): (&'a Vault, &Vault),
         connectors: Vec<TxOut>,
         commitment: &Commitment,
+        queue: &[Withdrawal],
     ) -> Self {
         let (baton, limit) = (view.books.baton(), view.books.limit().under(params.daily_fee_limit));
         let input_size = input_size(from, terms.spend_path);
@@ -256,15 +278,62 @@ impl<'a> Builder<'a> {
         // An input's size is rounded up, and the transaction's only once.
         let most = params.max_tx_size.0 / input_size.0.saturating_sub(1).max(1) + 1;
         let inputs = [(baton.outpoint, baton.amount)].into_iter().chain(coins.take(most as usize)).collect();
-        let budget = FeeBudget::at_price(view.books, view.loss, params, commitment.prices.rate);
-        let commitment_bytes = commitment.output().size() as u64;
-        Self { view, terms, from, budget, limit, inputs, input_fee, commitment_bytes, connectors }
+        let rules = view.chain.rules_at(terms.relies_on.height);
+        let (price, highest_market) =
+            (commitment.prices.rate, budget::highest_market(rules, params, terms.rate));
+        let income =
+            if rules.spends_sealed_fees() { Income::of(view, terms.relies_on, queue) } else { Income::NONE };
+        Self {
+            view,
+            terms,
+            from,
+            rules,
+            budget: FeeBudget::at_price(
+                view.books,
+                view.loss,
+                params,
+                price,
+                highest_market,
+                income.after(0),
+            ),
+            income,
+            highest_market,
+            least_balance: match rules.cushions_any_market() {
+                true => budget::least_balance(view.books, view.loss, to.into(), highest_market),
+                false => Sats::ZERO,
+            },
+            limit,
+            inputs,
+            input_fee,
+            commitment_bytes: commitment.output().size() as u64,
+            connectors,
+        }
+    }
+
+    /// What its payments must leave in the baton.
+    fn cushion(&self) -> Sats {
+        self.budget.cushion.max(self.least_balance).max(SMALLEST_COIN)
+    }
+
+    /// What keeps the cushion from paying a higher fee.
+    fn bound_on_cushion(&self) -> Delay {
+        match self.budget.cushion < half(self.reserve()) {
+            true if self.rules.cushions_any_market() => Delay::Pinned,
+            true => Delay::SmallCushion,
+            false => Delay::ReserveEmpty,
+        }
+    }
+
+    /// What the fee of `draft` may be, beyond what its users have paid. Its payments book the fees that were paid between them.
+    fn fee_budget(&self, draft: Draft) -> Sats {
+        let between = self.income.after(draft.payments).saturating_sub(self.income.after(0));
+        (self.budget.fee + half(between)).min(self.limit.left_for_payouts())
     }
 
     /// What the inputs of `draft` lack for paying `next` as well.
     fn missing(&self, draft: Draft, next: &Withdrawal) -> Sats {
         let with_next = draft.with_payment(next);
-        (self.outlay(with_next) + self.budget.cushion.max(SMALLEST_COIN)).saturating_sub(draft.funds)
+        (self.outlay(with_next) + self.cushion()).saturating_sub(draft.funds)
     }
 
     /// Half of what a few inputs bring, so that the fee outputs can always be funded and leave room for payments.
@@ -291,13 +360,13 @@ impl<'a> Builder<'a> {
         for run in queue.chunks(PRICED_TOGETHER) {
             // Each payment only adds to the size and the outlay, so if the last needs no further coin, none before it does.
             let with_run = run.iter().fold(draft, Draft::with_payment);
-            let is_funded = self.change(with_run) >= self.budget.cushion.max(SMALLEST_COIN);
+            let is_funded = self.change(with_run) >= self.cushion();
             if is_funded && self.fits(with_run) && self.afford(with_run).is_ok() {
                 (draft, best, delay) = (with_run, with_run, None);
                 continue;
             }
             for withdrawal in run {
-                draft = match self.fund(draft.with_payment(withdrawal), self.budget.cushion) {
+                draft = match self.fund(draft.with_payment(withdrawal), self.cushion()) {
                     Ok(funded) => funded,
                     Err(reason) => return (best, delay.or(Some(reason))),
                 };
@@ -334,8 +403,9 @@ impl<'a> Builder<'a> {
 
     fn afford(&self, draft: Draft) -> Result<Draft, Delay> {
         let loss = self.fee(draft).saturating_sub(draft.user_fees);
-        let shortage = budget::shortage(self.budget.fee, self.limit.left_for_payouts());
-        (loss <= at_first(self.budget.fee)).then_some(draft).ok_or(shortage)
+        let budget = self.fee_budget(draft);
+        let shortage = budget::shortage(budget, self.limit.left_for_payouts());
+        (loss <= at_first(budget)).then_some(draft).ok_or(shortage)
     }
 
     /// Fills the baton's cushion, and in a handover its float. Like a sweep, the float leaves the reserve its floor.
@@ -345,7 +415,8 @@ impl<'a> Builder<'a> {
         let most_fee = self.budget.sweeps + draft.user_fees;
         self.add_coins_while(draft, |draft| {
             let wants_float = self.change(draft) < float && self.fee(draft) + self.input_fee <= most_fee;
-            draft.inputs <= SPARE_COINS && (wants_float || self.change(draft) < self.budget.cushion)
+            draft.inputs <= SPARE_COINS
+                && (wants_float || self.change(draft) < self.budget.cushion.max(self.least_balance))
         })
     }
 

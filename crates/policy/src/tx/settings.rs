@@ -87,7 +87,7 @@ pub fn check_fees(genesis: &Genesis, fees: FeeSettings) -> Result<(), UnsoundSet
             "fee_cap",
             fees.fee_cap.sat_per_kvb(),
             genesis.params.opening_price.max(FeeRate::from_sat_per_vb(1)).sat_per_kvb(),
-            "no payout could be mined at `opening_price`; it is in satoshis per 1,000 vB",
+            "no recycle would begin at `opening_price`; it is in satoshis per 1,000 vB",
         ),
         (
             "daily_fee_limit",

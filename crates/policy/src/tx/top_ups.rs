@@ -84,8 +84,8 @@ pub(crate) fn budget_within(view: &View, limit: Limit) -> Option<FeeBudget> {
 /// One fee output for each address that has a top-up and lacks the means to sweep it by the script, until `budget` is used up.
 ///
 /// A budget that is too small for the script goes to a cheaper spend path. A vault gives up on an address after a few fetches, so a fee
-/// output that `is_fetch` is for as many top-ups as the budget allows. The last is priced at `fee_cap`, since none can follow it if the market rises.
-pub fn plan(planner: &Planner, mut budget: Sats, is_fetch: bool, fee_cap: FeeRate) -> Vec<Planned> {
+/// output that `is_fetch` is for as many top-ups as the budget allows. The last is priced at the `highest` market, since none can follow it.
+pub fn plan(planner: &Planner, mut budget: Sats, is_fetch: bool, highest: FeeRate) -> Vec<Planned> {
     let mut planned = Vec::new();
     let most = if is_fetch { batch_len(planner.genesis) } else { 1 };
     for (address, holding) in
@@ -104,7 +104,7 @@ pub fn plan(planner: &Planner, mut budget: Sats, is_fetch: bool, fee_cap: FeeRat
         // Users' money is lost if a fetch lacks its mark, since the books would not count it.
         let amount = match is_fetch {
             true if planner.books.fetches_left(address) == 1 => {
-                let at_any_price = Planner { posted: fee_cap, ..*planner }.by_script(top_ups);
+                let at_any_price = Planner { posted: highest, ..*planner }.by_script(top_ups);
                 marked(at_any_price.max(doubled)).min(marked_at_most(budget))
             }
             true => by_script.map(marked).rfind(|&it| it <= budget).unwrap_or(marked_at_most(budget)),

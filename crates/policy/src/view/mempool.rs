@@ -2,6 +2,8 @@
 //!
 //! Coordinators plan by it and the status shows it. A signer takes nothing from it but the estimate.
 
+use std::collections::BTreeMap;
+
 use bitcoin::{OutPoint, Txid};
 use books::basalt::{Estimate, MempoolSnapshot, PendingPayout};
 use books::baton::{Baton, FIRST_PAYMENT};
@@ -12,6 +14,8 @@ use store::Store;
 
 /// An estimate expires once a poll has failed this many Basalt blocks after it, or none has come by the next. Each block makes a node poll.
 const ESTIMATE_LASTS_BLOCKS: u32 = 2;
+/// A sweep is raised after at most this many blocks have left it out.
+const RECENT_BLOCKS: u32 = 3;
 
 /// The pending payout was replaced by a more expensive one, so that it need not wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +51,8 @@ pub struct Mempool {
     /// Counts changes, so that work which depends on the snapshot is not repeated.
     version: u64,
     spends: Option<Spends>,
+    /// The last estimate at each recent height, which is the one that the next block was mined at.
+    estimates: BTreeMap<BasaltHeight, Estimate>,
 }
 
 /// What was seen of the payouts that have replaced each other as spends of one baton.
@@ -79,6 +85,8 @@ pub struct MempoolView<'a> {
     pub estimate: Option<FeeRate>,
     /// Its estimates, or else the posted price, which is good enough to tell users what a forward will cost.
     pub market: Estimate,
+    /// The highest of its estimates when the last few blocks were mined.
+    pub lately: Estimate,
     /// The range of the devices' estimates. These are this node's, unless a coordinator has heard of others.
     pub lowest_urgent: FeeRate,
     pub highest_urgent: FeeRate,
@@ -125,6 +133,10 @@ impl Mempool {
             version: self.version,
             estimate: estimate.map(|it| it.urgent),
             market,
+            lately: self.estimates.values().fold(FeeRate::ZERO.into(), |most, it| Estimate {
+                urgent: most.urgent.max(it.urgent),
+                patient: most.patient.max(it.patient),
+            }),
             lowest_urgent: market.urgent,
             highest_urgent: market.urgent,
             highest_patient: market.patient,
@@ -169,6 +181,8 @@ impl Mempool {
         store: &dyn Store,
     ) {
         (self.taken_at, self.failed_at) = (height, None);
+        self.estimates.extend(snapshot.estimate.map(|it| (height, it)));
+        self.estimates.retain(|&at, _| at <= height && height <= at.plus(RECENT_BLOCKS));
         if let Some(known) = &self.snapshot {
             if self.overtaken {
                 snapshot.payout.clone_from(&known.payout);

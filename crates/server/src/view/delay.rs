@@ -1,10 +1,11 @@
 //! Why payments and forwards are late. A node names a cause only if it can see that this alone would hold them up.
 
-use api::{Counts, Delay, DelayCause};
+use api::{Alarm, Counts, Delay, DelayCause};
 use books::coins::Address;
 use chain::Lookup::Found;
 use chain::SAVED_DEPTH;
 use cosign::coordinator::answers::{Duty, LastAnswer, Response};
+use policy::tx::delay::Delay as Bound;
 use policy::tx::refusal::Refusal;
 use primitives::{Epoch, Key, Weight};
 use replica::Hindrance;
@@ -16,8 +17,29 @@ use crate::timeouts;
 
 /// A transaction that arrives just before a Basalt block can miss it. Missing this many needs a reason.
 pub(super) const BLOCKS_OF_GRACE: u32 = 2;
+/// No pin holds a payout for this many.
+const LATE_AFTER_BLOCKS: u32 = 6;
 /// By chance alone, a gap of this many block times comes once in 500 million blocks.
 const STOPPED_AFTER_BLOCK_TIMES: u64 = 20;
+
+pub(super) const AT_FLOOR: &str =
+    "sweeps have stopped at the reserve's floor; a plain payment to the vault tops it up";
+
+fn described(bound: Bound) -> Delay {
+    let cause = match bound {
+        Bound::ReserveEmpty => DelayCause::ReserveEmpty,
+        Bound::AwaitingSweeps | Bound::Gathering | Bound::Consolidation | Bound::SmallFeeOutput => {
+            DelayCause::AwaitingCoins
+        }
+        Bound::Full | Bound::BasaltUnreachable | Bound::OverCap => DelayCause::AwaitingBasalt,
+        Bound::Pinned | Bound::SmallCushion => DelayCause::Pinned,
+        Bound::PassedOver { .. } => DelayCause::PassedOver,
+        Bound::FeeLimit => DelayCause::FeeLimit,
+        Bound::EstimatesDiffer => DelayCause::EstimatesDiffer,
+        Bound::NoEstimate => DelayCause::NoEstimate,
+    };
+    Delay { cause, message: bound.to_string() }
+}
 
 impl View<'_> {
     /// The first thing that stands between the queue and Basalt, if anything does.
@@ -26,6 +48,19 @@ impl View<'_> {
             .or_else(|| self.missing_seal())
             .or_else(|| self.missing_payout(counts))
             .or_else(|| self.missing_blocks())
+    }
+
+    /// The alarm for a saved withdrawal that has waited for longer than a pin can hold it, whatever the `delay`. A lost quorum has
+    /// alerts of its own.
+    pub(super) fn late_payment(&self, delay: &Delay) -> Option<Alarm> {
+        let counts = self.counts();
+        let blocks = self.basalt_blocks_since(&self.header_at_saved_depth(counts.paid)?);
+        let is_late = counts.saved > counts.paid && blocks >= LATE_AFTER_BLOCKS;
+        (is_late && self.missing_quorum().is_none()).then(|| Alarm {
+            name: "payment_late".into(),
+            message: format!("a saved withdrawal has waited for {blocks} Basalt blocks: {}", delay.message),
+            stops_signing: false,
+        })
     }
 
     pub(super) fn missing_quorum(&self) -> Option<Delay> {
@@ -98,27 +133,13 @@ impl View<'_> {
         let Some(delay) = self.custody.payouts().delay(self.chain, self.now) else {
             return is_unsigned.then(|| self.without_an_obstacle(counts));
         };
-        let cause = match delay {
-            policy::tx::delay::Delay::ReserveEmpty => DelayCause::ReserveEmpty,
-            policy::tx::delay::Delay::AwaitingSweeps | policy::tx::delay::Delay::Gathering => {
-                DelayCause::AwaitingCoins
-            }
-            policy::tx::delay::Delay::Full | policy::tx::delay::Delay::BasaltUnreachable => {
-                DelayCause::AwaitingBasalt
-            }
-            policy::tx::delay::Delay::Pinned => DelayCause::Pinned,
-            policy::tx::delay::Delay::PassedOver { .. } => DelayCause::PassedOver,
-            policy::tx::delay::Delay::FeeLimit => DelayCause::FeeLimit,
-            policy::tx::delay::Delay::EstimatesDiffer => DelayCause::EstimatesDiffer,
-            // A member must answer as a follower does, or this would give it away.
-            policy::tx::delay::Delay::NoEstimate if self.replica.is_device() => DelayCause::NoEstimate,
-            policy::tx::delay::Delay::NoEstimate => {
-                let message =
-                    "the next payout is late, and this node cannot tell why without a fee estimate".into();
-                return Some(Delay { cause: DelayCause::Other, message });
-            }
-        };
-        Some(Delay { cause, message: delay.to_string() })
+        // A member must answer as a follower does, or this would give it away.
+        if delay == Bound::NoEstimate && !self.replica.is_device() {
+            let message =
+                "the next payout is late, and this node cannot tell why without a fee estimate".into();
+            return Some(Delay { cause: DelayCause::Other, message });
+        }
+        Some(described(delay))
     }
 
     /// In a long queue each payout waits for the block that mines the one before, which is no fault of the signers.
@@ -147,9 +168,10 @@ impl View<'_> {
         {
             return Some(delay);
         }
-        let message = "sweeps have stopped at the reserve's floor; a plain payment to the vault tops it up";
-        let at_floor = || Delay { cause: DelayCause::ReserveEmpty, message: message.into() };
-        self.custody.reserve().is_at_floor(self.chain).then(at_floor)
+        Some(match self.custody.reserve().sweep_bound(self.chain, address)? {
+            Bound::ReserveEmpty => Delay { cause: DelayCause::ReserveEmpty, message: AT_FLOOR.into() },
+            bound => described(bound),
+        })
     }
 
     /// What keeps the transactions of `set` for `duty` out of Basalt's mempool.

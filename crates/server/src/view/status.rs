@@ -163,11 +163,8 @@ impl View<'_> {
             );
             alarm("fee_limit_low", message, false)
         });
-        let floor = self.custody.reserve().is_at_floor(self.chain).then(|| {
-            let message =
-                "sweeps have stopped at the reserve's floor; a plain payment to the vault tops it up";
-            alarm("reserve_floor", message.into(), false)
-        });
+        let floor = self.custody.reserve().is_at_floor(self.chain);
+        let floor = floor.then(|| alarm("reserve_floor", super::delay::AT_FLOOR.into(), false));
         let emergency = (self.is_emergency() && self.knows_why_it_is_late()).then(|| {
             let epoch = self.chain.office().epoch();
             alarm(
@@ -206,6 +203,7 @@ alarm("key_in_use_elsewhere", message, false)
         [conflict, custody, copied, twice, fees, limit, floor, emergency, void, clock, overdue]
             .into_iter()
             .chain(self.alarms_about_this_build().into_iter().chain(self.alarms_about_finality()))
+            .chain([delay.and_then(|it| self.late_payment(it))])
             .flatten()
             .collect()
     }

@@ -2,7 +2,7 @@
 //!
 //! 1. It pays the next withdrawal, if the baton's address can. No fee output stands in the way of that.
 //! 2. It funds the sweep of a [top-up](top_ups).
-//! 3. It funds the sweeps that the next withdrawal [waits for](super::waiting), and sets aside what the rest of that work will cost.
+//! 3. It funds the sweeps that saved withdrawals [wait for](super::waiting), and sets aside what the rest of that work will cost.
 //! 4. It funds the sweep of [deposits](late_deposits) at old addresses.
 //! 5. It funds the other sweeps, from what is left above the floor, unless the market is over `fee_cap`.
 //! 6. It funds [consolidations](consolidation), with the room and the budget that are left.
@@ -15,7 +15,7 @@ use primitives::Sats;
 use vault::{SpendPath, Tier};
 
 use super::waiting::Work;
-use super::{Builder, Draft};
+use super::{Builder, Draft, Income};
 use crate::tx::budget::half;
 use crate::tx::delay::Delay;
 use crate::tx::fee_outputs::{Means, Planned, Planner, total};
@@ -31,6 +31,8 @@ pub(super) struct Choice {
     pub(super) fee_outputs: Vec<Planned>,
     /// Why it pays no more of the queue.
     pub(super) delay: Option<Delay>,
+    /// What keeps it from funding the sweeps, if the next withdrawal waits for some.
+    pub(super) bound: Option<Delay>,
     /// What its fee may be, beyond what its users have paid.
     pub(super) fee_budget: Sats,
     pub(super) is_fetch: bool,
@@ -41,8 +43,30 @@ impl Builder<'_> {
         if self.view.is_short() {
             return self.fetch_top_ups(planner);
         }
-        let choice = self.choose_within_reserve(planner, queue);
+        let mut choice = self.choose_within_reserve(planner, queue);
+        // A withdrawal does not wait for the sake of later ones, unless the reserve can end that wait.
+        if self.least_balance > self.budget.cushion && self.is_out_of_means(&choice) {
+            choice = Self { least_balance: Sats::ZERO, ..self.clone() }.choose_within_reserve(planner, queue);
+        }
         if self.is_reserve_spent(planner, &choice) { self.fetch_top_ups(planner).or(choice) } else { choice }
+    }
+
+    /// Whether a payout that leaves the next withdrawal waiting for that reason helps it all the same, by booking fees that double the reserve.
+    pub(super) fn refills_reserve(&self, delay: Option<Delay>) -> bool {
+        matches!(delay, Some(Delay::ReserveEmpty | Delay::AwaitingSweeps))
+            && self.income.after(0) > half(self.reserve())
+    }
+
+    /// Whether `choice` does nothing for the next withdrawal, because the reserve cannot.
+    fn is_out_of_means(&self, choice: &Result<Choice, Refusal>) -> bool {
+        match choice {
+            Ok(Choice { draft, delay, bound, .. }) => {
+                draft.payments == 0
+                    && bound.or(*delay) == Some(Delay::ReserveEmpty)
+                    && !self.refills_reserve(*delay)
+            }
+            Err(refusal) => *refusal == Refusal::Delayed(Delay::ReserveEmpty),
+        }
     }
 
     /// Whether the reserve can do no more for the queue, or for any sweep. Only then does a vault that is not short spend against a
@@ -73,33 +97,30 @@ impl Builder<'_> {
     /// A payout that pays nobody, and funds the sweep of the [top-ups](top_ups) at their own expense.
     fn fetch_top_ups(&self, planner: Planner) -> Result<Choice, Refusal> {
         let budget = top_ups::budget_within(self.view, self.limit).ok_or(Refusal::BooksDoNotBalance)?;
-        let fee_outputs = top_ups::plan(
-            &planner,
-            budget.urgent_sweeps.min(self.cash_for_fee_outputs()),
-            true,
-            self.fee_cap(),
-        );
+        let cash = budget.urgent_sweeps.min(self.cash_for_fee_outputs());
+        let fee_outputs = top_ups::plan(&planner, cash, true, self.highest_market);
         require(!fee_outputs.is_empty(), Refusal::Delayed(Delay::AwaitingSweeps))?;
-        let draft =
-            Self { budget, ..self.clone() }.add(self.bare(), &fee_outputs).map_err(Refusal::Delayed)?;
+        let builder = Self { budget, income: Income::NONE, ..self.clone() };
+        let draft = builder.add(self.bare(), &fee_outputs).map_err(Refusal::Delayed)?;
         Ok(Choice {
             draft,
             fee_outputs,
             delay: Some(Delay::AwaitingSweeps),
+            bound: None,
             fee_budget: budget.fee,
             is_fetch: true,
         })
     }
 
     fn choose_within_reserve(&self, planner: Planner, queue: &[Withdrawal]) -> Result<Choice, Refusal> {
-        let (mut work, mut cash) = (Work::default(), self.cash_for_fee_outputs());
+        let (mut work, mut cash) = (self.work_for_queue(planner, queue), self.cash_for_fee_outputs());
         let mut fee_outputs = self.fee_outputs(planner, work, cash);
         let (mut draft, mut delay) = self.pay_beside_float(self.bare().with_fee_outputs(&fee_outputs), queue);
         if draft.payments == 0 && !fee_outputs.is_empty() {
             (draft, delay) = self.pay(self.bare(), queue);
             // The cushion then pays for them. If they had to wait, withdrawals of the right size could hold up a recycle for ever.
             if draft.payments > 0 {
-                cash = half(self.budget.cushion);
+                cash = half(self.budget.cushion.max(self.least_balance));
                 fee_outputs = self.fee_outputs(planner, work, cash);
                 match self.add(draft, &fee_outputs) {
                     Ok(with_fee_outputs) => draft = with_fee_outputs,
@@ -109,12 +130,20 @@ impl Builder<'_> {
         }
         let next = queue.get(draft.payments);
         delay = next.zip(delay).map(|(next, delay)| self.why_it_waits(planner, draft, next, delay));
+        let mut bound = None;
         if draft.payments == 0 {
             if let Some((next, why)) = next.zip(delay.as_mut()) {
-                (work, *why) = self.work_for(planner, next, *why);
+                let for_next;
+                (for_next, *why) = self.work_for(planner, next, *why);
+                work = if work.to_sweep > for_next.to_sweep { work } else { for_next };
                 fee_outputs = self.fee_outputs(planner, work, cash);
+                bound = (*why == Delay::AwaitingSweeps)
+                    .then(|| self.bound_on_sweeps(planner, for_next, cash))
+                    .flatten();
             }
-            draft = self.add(self.bare(), &fee_outputs).map_err(Refusal::Delayed)?;
+            // No sweep can refill a baton that cannot even pay for this payout, but a top-up can.
+            let drained = |why| if why == Delay::AwaitingSweeps { Delay::ReserveEmpty } else { why };
+            draft = self.add(self.bare(), &fee_outputs).map_err(|why| Refusal::Delayed(drained(why)))?;
         }
         draft = match delay.zip(next) {
             Some((Delay::Gathering, next)) if self.may_go_now() => {
@@ -134,7 +163,7 @@ impl Builder<'_> {
         if draft.payments > 0 || delay.is_none() {
             draft = self.add_for_consolidations(planner, draft, &mut fee_outputs);
         }
-        Ok(Choice { draft, fee_outputs, delay, fee_budget: self.budget.fee, is_fetch: false })
+        Ok(Choice { draft, fee_outputs, delay, bound, fee_budget: self.fee_budget(draft), is_fetch: false })
     }
 
     /// Adds as many fee outputs for consolidations as fit beside all that `draft` does, and leave the baton its cushion.
@@ -144,7 +173,7 @@ impl Builder<'_> {
         for output in consolidation::plan(&planner, budget, self.fee_cap()).into_iter().take(room) {
             all.push(output);
             let Ok(more) =
-                self.fund(draft.with_fee_outputs(all), self.budget.cushion).and_then(|it| self.afford(it))
+                self.fund(draft.with_fee_outputs(all), self.cushion()).and_then(|it| self.afford(it))
             else {
                 all.pop();
                 break;
@@ -164,7 +193,7 @@ impl Builder<'_> {
         let means = Means { awaited: work.to_sweep, urgent, ordinary };
         // Sweeps take top-ups and deposits first, so an address needs no fee output of their own if it gets one that is large enough.
         let mut all = planner.plan_within(means);
-        let mut first = top_ups::plan(&planner, urgent, false, self.fee_cap());
+        let mut first = top_ups::plan(&planner, urgent, false, self.highest_market);
         first.retain(|top_up| {
             !all.iter().any(|it| it.address == top_up.address && it.amount >= top_up.amount)
         });
@@ -207,7 +236,7 @@ impl Builder<'_> {
         self.fund(draft.with_fee_outputs(fee_outputs), SMALLEST_COIN).and_then(|it| self.afford(it))
     }
 
-    fn at_home(&self) -> Sats {
+    pub(super) fn at_home(&self) -> Sats {
         self.view.books.baton().amount + self.view.books.at(self.from.into()).value
     }
 

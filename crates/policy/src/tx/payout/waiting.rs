@@ -4,25 +4,63 @@ use books::baton::SMALLEST_COIN;
 use books::coins::{Address, Holding};
 use chain::Withdrawal;
 use itertools::Itertools;
-use primitives::{Sats, VBytes};
+use primitives::{FeeRate, Sats, VBytes};
+use vault::SpendPath;
 
-use super::{Builder, Draft, at_first, usable_coins};
-use crate::tx::budget::half;
+use super::{Builder, Draft, Payout, PayoutTerms, at_first, due, usable_coins};
+use crate::tx::budget::{self, FeeBudget, half};
 use crate::tx::delay::Delay;
 use crate::tx::fee_outputs::Planner;
+use crate::tx::refusal::Refusal;
 use crate::tx::sizes::{EMPTY_SWEEP, batch_len};
 use crate::tx::spend::{VAULT_OUTPUT_BYTES, input_size};
+use crate::view::chains::View;
 
 /// Work for one withdrawal begins only if it will leave this fraction of the reserve when the withdrawal has been paid.
 const KEPT_DIVISOR: u64 = 4;
 
-/// What is still to be done for the next withdrawal. It is nothing if the reserve could not pay for all of it.
+/// What is still to be done for some withdrawals. It is nothing if the reserve could not pay for all of it.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Work {
     /// How much must come from old addresses.
     pub(super) to_sweep: Sats,
     /// The fees of it all, by this payout's spend path and at its fee rate.
     pub(super) cost: Sats,
+    /// The least that the fee outputs of its sweeps must hold.
+    funding: Sats,
+}
+
+/// How much the saved withdrawals need from old addresses, if their payouts go by `spend_path` at `rate`. Only coordinators ask, to know
+/// which sweeps are urgent. So it may be a little too much, but it is never zero while the next withdrawal waits for a sweep.
+pub fn awaited(view: &View, rate: FeeRate, spend_path: SpendPath) -> Sats {
+    let (relies_on, params) = (view.payable(), &view.params());
+    let queue = due(view, relies_on).filter(|it| !it.is_empty());
+    let Some((queue, home)) = queue.zip(view.home()) else { return Sats::ZERO };
+    let highest = budget::highest_market(view.chain.rules_at(relies_on.height), params, rate);
+    let cushion = FeeBudget::at_price(view.books, view.loss, params, rate, highest, Sats::ZERO).cushion;
+    let needed = queue.iter().map(|it| it.amount + it.fee).sum::<Sats>() + cushion;
+    let input_fee = rate.fee_for(input_size(home, spend_path));
+    let mut lacking = needed.saturating_sub(view.books.baton().amount);
+    for (_, amount) in usable_coins(view, home, input_fee) {
+        if lacking == Sats::ZERO {
+            break;
+        }
+        lacking = (lacking + input_fee).saturating_sub(amount);
+    }
+    // The baton's address may hold enough, but in coins that cost too much, or without its least balance.
+    let terms = PayoutTerms {
+        relies_on,
+        to: view.destination(),
+        spend_path,
+        rate,
+        fee: Sats::ZERO,
+        connector_for: None,
+    };
+    let waits = || match Payout::build(view, &terms) {
+        Ok(payout) => payout.delay == Some(Delay::AwaitingSweeps),
+        Err(refusal) => refusal == Refusal::Delayed(Delay::AwaitingSweeps),
+    };
+    if lacking == Sats::ZERO && waits() { SMALLEST_COIN } else { lacking }
 }
 
 impl Builder<'_> {
@@ -75,10 +113,10 @@ impl Builder<'_> {
     pub(super) fn work_for(&self, planner: Planner, next: &Withdrawal, delay: Delay) -> (Work, Delay) {
         if !matches!(delay, Delay::AwaitingSweeps | Delay::ReserveEmpty) {
             let cost = self.input_fee.saturating_mul(self.coins_to_gather(self.bare(), next));
-            return (Work { to_sweep: Sats::ZERO, cost }, delay);
+            return (Work { cost, ..Work::default() }, delay);
         }
         // Even if the baton's address holds enough, a few large coins from elsewhere may cost less than its many small ones.
-        match self.fewest_sweeps_for(planner, next) {
+        match self.fewest_sweeps_for(planner, next, self.fee(self.bare().with_payment(next))) {
             Some(work) => (work, Delay::AwaitingSweeps),
             // The reserve is in the fee outputs of sweeps that are under way.
             None if planner.plan(Sats::MAX).is_empty() => (Work::default(), delay),
@@ -86,16 +124,47 @@ impl Builder<'_> {
         }
     }
 
+    /// The work for the longest run of `queue` that needs sweeps and that the reserve can pay for.
+    ///
+    /// If only the first withdrawal counted, a recycle that is paused would let the queue move by one batch in three blocks.
+    pub(super) fn work_for_queue(&self, planner: Planner, queue: &[Withdrawal]) -> Work {
+        let Some(first) = queue.first().filter(|_| self.rules.funds_sweeps_for_the_queue()) else {
+            return Work::default();
+        };
+        let runs = queue.iter().scan(self.bare(), |run, next| {
+            *run = run.with_payment(next);
+            Some(*run)
+        });
+        let runs =
+            Vec::from_iter(runs.skip_while(|&run| self.outlay(run) + self.cushion() <= self.at_home()));
+        let work = |run: &Draft| {
+            let together = Withdrawal { amount: run.paying, fee: run.user_fees, ..first.clone() };
+            self.fewest_sweeps_for(planner, &together, self.fee(*run))
+        };
+        let payable = runs.partition_point(|run| work(run).is_some());
+        runs[..payable].last().and_then(work).unwrap_or_default()
+    }
+
+    /// What keeps the sweeps of `work` from being funded, if the baton's address has `cash` for that.
+    pub(super) fn bound_on_sweeps(&self, planner: Planner, work: Work, cash: Sats) -> Option<Delay> {
+        let budget = self.budget.urgent_sweeps.min(cash);
+        let bound = budget::shortage(budget, self.limit.left_for_sweeps());
+        let funded: Sats = self.old_holdings().map(|(_, holding)| holding.in_fee_outputs()).sum();
+        // The reserve is known to pay for all of the work, a part in each payout. The limit is restored far more slowly.
+        let is_too_little = bound == Delay::FeeLimit && funded + budget < work.funding;
+        (is_too_little || planner.is_beyond(budget)).then_some(bound)
+    }
+
     /// The work that takes the fewest coins from old addresses, of all that the reserve can pay for. Their signers may be gone, or need
-    /// a dearer spend path.
-    fn fewest_sweeps_for(&self, planner: Planner, next: &Withdrawal) -> Option<Work> {
+    /// a dearer spend path. A payout of `next` from the baton alone would cost `bare_fee`.
+    fn fewest_sweeps_for(&self, planner: Planner, next: &Withdrawal, bare_fee: Sats) -> Option<Work> {
         let (reserve, bare) = (self.reserve(), self.bare());
         let most_coins = (reserve.0 / self.input_fee.0.max(1)) as usize;
         let beside =
             usable_coins(self.view, self.from, self.input_fee).map(|(_, amount)| amount).take(most_coins);
         let from_home = Vec::from_iter(running_totals([bare.funds].into_iter().chain(beside)));
 
-        let (funding, paying) = (self.fee(bare), self.fee(bare.with_payment(next)) + self.input_fee);
+        let (funding, paying) = (self.fee(bare), bare_fee + self.input_fee);
         // Each sweep has a fee output, which is made and then spent, and an output of its own, which is spent too.
         let for_each_sweep = self.terms.rate.fee_for(EMPTY_SWEEP + VBytes(VAULT_OUTPUT_BYTES))
             + self.input_fee.saturating_mul(2);
@@ -108,12 +177,16 @@ impl Builder<'_> {
             };
             let is_too_little = |&(inputs, funds): &(u64, Sats)| {
                 let cushion = self.budget.cushion.min(half(reserve.saturating_sub(cost(inputs))));
-                funds + to_sweep < next.amount + cost(inputs) + cushion.max(SMALLEST_COIN)
+                funds + to_sweep
+                    < next.amount + cost(inputs) + cushion.max(self.least_balance).max(SMALLEST_COIN)
             };
             let cost = cost(from_home.get(from_home.partition_point(is_too_little))?.0);
             let left = reserve.saturating_sub(cost);
             let can_pay = paying <= at_first(half(left + paying)) + next.fee;
-            (can_pay && self.is_enough_left(left)).then_some(Work { to_sweep, cost })
+            (can_pay && self.is_enough_left(left)).then(|| {
+                let funding = planner.by_key_path(swept as usize);
+                Work { to_sweep, cost, funding }
+            })
         })
     }
 
@@ -147,8 +220,9 @@ impl Builder<'_> {
         coins_for(self.missing(draft, next), coins.map(|(_, amount)| amount), self.input_fee)
     }
 
+    /// What it may spend of the reserve, with the fees that it books even if it pays nobody.
     pub(super) fn reserve(&self) -> Sats {
-        self.view.books.spendable_reserve(self.view.loss)
+        self.view.books.spendable_reserve(self.view.loss) + self.income.after(0)
     }
 
     fn is_enough_left(&self, left: Sats) -> bool {

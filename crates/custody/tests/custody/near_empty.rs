@@ -1,0 +1,84 @@
+//! Users' fees refill a reserve that is nearly empty, and payments then go on without a top-up.
+
+use chain::{BURIED_DEPTH, Params};
+use policy::tx::delay::Delay;
+use primitives::Sats;
+
+use crate::bench::{Bench, COIN, devices};
+
+const RESERVE: u64 = 9_000;
+/// Their fees come to 440,000 sat.
+const ACCOUNTS: u64 = 400;
+
+fn is_all_paid(bench: &mut Bench) -> bool {
+    bench.mine_slowly(BURIED_DEPTH);
+    assert!(bench.held() >= bench.balance().owed.0);
+    bench.paid() == bench.requested
+}
+
+#[test]
+fn a_payout_may_spend_the_sealed_fees_that_it_books() {
+    let mut bench = Bench::newest(&[COIN], RESERVE, Params::default());
+    bench.open_accounts(ACCOUNTS);
+    bench.mute = devices(0..15);
+    bench.set_market(60);
+    bench.save(&[1_000_000]);
+    bench.mute.clear();
+    assert!(is_all_paid(&mut bench), "{:?}", bench.delay());
+}
+
+#[test]
+fn fees_that_are_paid_while_a_withdrawal_waits_end_its_wait() {
+    let mut bench = Bench::newest(&[COIN], RESERVE, Params::default());
+    bench.set_market(60);
+    bench.save(&[1_000_000]);
+    assert_eq!((is_all_paid(&mut bench), bench.delay()), (false, Some(Delay::ReserveEmpty)));
+    bench.open_accounts(ACCOUNTS);
+    assert!(is_all_paid(&mut bench), "{:?}", bench.delay());
+}
+
+#[test]
+fn fees_behind_a_withdrawal_that_stays_unpaid_are_not_spent() {
+    let mut bench = Bench::newest(&[COIN / 100; 300], RESERVE, Params::default());
+    bench.set_market(60);
+    bench.save(&[1_000]);
+    bench.save(&[290 * COIN / 100]);
+    bench.open_accounts(ACCOUNTS);
+    bench.mine_slowly(BURIED_DEPTH);
+    assert_eq!((bench.paid(), bench.delay()), (vec![], Some(Delay::ReserveEmpty)));
+}
+
+/// The handover has left a coin behind, which the reserve does not sweep, and a withdrawal asks for nearly all of the baton.
+fn drained(found: fn(&[u64], u64, Params) -> Bench, reserve: u64) -> Bench {
+    let mut bench =
+        found(&[COIN, COIN, COIN], reserve, Params { reserve_target: Sats(COIN), ..Params::default() });
+    bench.hand_over();
+    bench.mine_slowly(1);
+    let baton = bench.witness().basalt().baton().unwrap().amount.0;
+    bench.save(&[baton - bench.balance().reserve.0 / 2 - 1_500]);
+    assert!(is_all_paid(&mut bench), "{:?}", bench.delay());
+    bench
+}
+
+#[test]
+fn no_withdrawal_leaves_the_baton_too_little_to_fund_a_sweep() {
+    let mut bench = drained(Bench::newest, 2 * RESERVE);
+    bench.open_accounts(ACCOUNTS);
+    bench.set_market(60);
+    bench.save(&[COIN / 2]);
+    assert!(is_all_paid(&mut bench), "{:?}", bench.delay());
+}
+
+#[test]
+fn unless_the_reserve_cannot_pay_for_that_sweep_and_then_a_top_up_is_asked_for() {
+    let mut bench = drained(Bench::newest, 4_000);
+    assert_eq!(bench.coins_at(0), [COIN, COIN]);
+    bench.open_accounts(ACCOUNTS);
+    bench.set_market(60);
+    bench.save(&[COIN / 2]);
+    assert_eq!((is_all_paid(&mut bench), bench.delay()), (false, Some(Delay::ReserveEmpty)));
+
+    bench.send(&[bench.vault(1).output(Sats(COIN / 100))]);
+    bench.mine(BURIED_DEPTH);
+    assert!(is_all_paid(&mut bench), "{:?}", bench.delay());
+}
