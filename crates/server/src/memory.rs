@@ -1,8 +1,10 @@
 //! Charges a connection for its request's body and for its answer, as long as the node holds them.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::time::Duration;
 
 use api::ErrorCode;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
@@ -11,7 +13,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use futures::{StreamExt, stream};
 use p2p::connection_limiter::{Charge, Connection};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::error::{HttpError, Result};
@@ -91,13 +93,61 @@ async fn read(body: Body, connection: &Connection, charge: &mut Charge) -> Resul
     Ok(Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>)))
 }
 
+tokio::task_local! {
+    /// What [`limit_concurrency`] has given to the call that this task serves.
+    static PERMIT: Cell<Option<OwnedSemaphorePermit>>;
+}
+
 /// A response can be charged only once it exists, so the routes with long responses may build only a few at once. A
-/// permit is never held while waiting for the client.
+/// permit is never held while waiting for the client, or in a [`pause`].
 pub(crate) async fn limit_concurrency(
     State(permits): State<Arc<Semaphore>>,
     request: Request,
     next: Next,
 ) -> Response {
-    let _permit = permits.acquire().await;
-    next.run(request).await
+    PERMIT.scope(Cell::new(permits.acquire_owned().await.ok()), next.run(request)).await
+}
+
+/// Sleeps, and lets another call build its response meanwhile.
+pub(crate) async fn pause(length: Duration) {
+    let permits = PERMIT.try_with(Cell::take).ok().flatten().map(|permit| permit.semaphore().clone());
+    tokio::time::sleep(length).await;
+    if let Some(permits) = permits {
+        let permit = permits.acquire_owned().await.ok();
+        PERMIT.with(|it| it.set(permit));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::get;
+    use hyper::service::Service;
+    use hyper_util::service::TowerToHyperService;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_pauses_keeps_no_other_from_its_answer() {
+        let pausing = Arc::new(tokio::sync::Notify::new());
+        let tell = pausing.clone();
+        let wait = move || async move {
+            tell.notify_one();
+            pause(Duration::from_secs(3_600)).await;
+        };
+        let limit = axum::middleware::from_fn_with_state(Arc::new(Semaphore::new(1)), limit_concurrency);
+        let router = axum::Router::new().route("/wait", get(wait)).route("/", get(async || ())).layer(limit);
+        let service = TowerToHyperService::new(router);
+        let call = |path| service.call(Request::get(path).body(Body::empty()).unwrap());
+        tokio::time::pause();
+
+        let other = async {
+            pausing.notified().await;
+            call("/").await
+        };
+        tokio::select! {
+            biased;
+            _ = call("/wait") => panic!("the other call has waited for it"),
+            answer = other => assert!(answer.unwrap().status().is_success()),
+        }
+    }
 }

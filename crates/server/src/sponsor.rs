@@ -2,7 +2,7 @@
 //!
 //! It works from the node's stored list of those addresses, so neither a restart nor a failed purchase makes it forget one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use chain::Lookup::Found;
@@ -93,8 +93,13 @@ impl Sponsor {
         let sealed = replica.chain().sealed().height;
         let overdue = Vec::from_iter(self.waiting.extract_if(.., |_, it| it.due <= sealed).take(AT_ONCE));
         let mut outcome = Ok(overdue.len() == AT_ONCE);
+        let unsealed = if overdue.is_empty() { BTreeSet::new() } else { unsealed_watches(replica.chain()) };
         for (watch, Awaited { purchase, .. }) in overdue {
             if !lacks(replica, &watch) {
+                continue;
+            }
+            if unsealed.contains(&watch) {
+                self.waiting.insert(watch, Awaited { due, purchase });
                 continue;
             }
             let chain = replica.chain();
@@ -146,6 +151,11 @@ impl Spending {
         let offers = BTreeMap::from_iter(chain.pending_of(account).filter_map(|it| it.nonce().zip(fee(it))));
         Ok(Self { day, total: recorded.chain(offers.values().copied()).sum(), offers })
     }
+}
+
+/// Those that need no purchase unless a reorg undoes them.
+fn unsealed_watches(chain: &Chain) -> BTreeSet<Watch> {
+    chain.address_records(chain.sealed().height).flat_map(|block| block.watches).collect()
 }
 
 /// Whether a payment to the address could still be forwarded, and no sealed watch covers it.

@@ -231,6 +231,31 @@ async fn a_sponsor_buys_watches_that_are_crowded_out_and_no_new_disk_renews_its_
     }
 }
 
+#[tokio::test]
+async fn a_sponsor_buys_no_watch_that_an_unsealed_block_records() {
+    let mut network = with_basalt_paused().await;
+    let (node, sponsor) = (api::Client::new(network.operator_url("producer-3")), network.key("wallet"));
+    network.configure("producer-3", |config| config.keys.sponsor = Some("wallet.key".into()));
+    network.kill("producer-3");
+    network.start("producer-3");
+    address(&node, sponsor, None).await;
+    let asked_at = answer(async || node.status().await).await.unwrap().tip.height;
+
+    // Blocks have room for only some of these at a time.
+    let accounts = futures::stream::iter((0..=u8::MAX).map(|it| SecretKey::from_seed(&[it]).key()));
+    accounts.for_each_concurrent(64, async |it| _ = address(&node, it, None).await).await;
+    network.until("producer-3", "any purchase is sealed", |it| it.sealed.height > asked_at.plus(30)).await;
+
+    // No purchase is due before a later block is sealed, and the sponsor has the first twelve by then.
+    let page = api::PageQuery { from: Some(asked_at.0 + 1), limit: Some(30) };
+    let blocks = answer(async || node.raw_blocks(page).await).await.unwrap().items;
+    let free = blocks.iter().take(12).flat_map(|it| &it.body.extension).flat_map(|it| &it.watches);
+    let free = Vec::from_iter(free.filter(|it| it.account != sponsor));
+    for request in blocks.iter().flat_map(|it| &it.body.requests) {
+        assert!(!matches!(&request.action, chain::Action::Watch { watch, .. } if free.contains(&watch)));
+    }
+}
+
 async fn use_up_the_budget(network: &Network, node: &api::Client, round: u32) {
     let is_spent = || network.read("producer-3.log").contains("today's budget");
     let accounts = (0_u32..)

@@ -15,7 +15,7 @@ use super::need::{BOTH_CHAINS, Need, Shown};
 use super::{Snapshot, View};
 use crate::app::Shared;
 use crate::error::{HttpError, Result, contain};
-use crate::{bulletin, timeouts};
+use crate::{bulletin, memory, timeouts};
 
 impl Shared {
     /// Reads a snapshot. It costs the replica's thread nothing, so prefer it to [`read`](Self::read).
@@ -158,6 +158,6 @@ async fn once_judged<T, F: Future<Output = Result<Result<T>>>>(read: impl Fn() -
             Err(HttpError(it)) if it.code == ErrorCode::NotReady && began.elapsed() < timeouts::JUDGING => {}
             answer => return answer,
         }
-        tokio::time::sleep(timeouts::JUDGING_POLL_INTERVAL).await;
+        memory::pause(timeouts::JUDGING_POLL_INTERVAL).await;
     }
 }
