@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, OutPoint, SignedAmount, Transaction, Txid};
 use books::basalt::{
-    BasaltTx, Estimate, MempoolSnapshot, PATIENT_TARGET, PackageStats, PendingPayout, PendingSweep,
-    URGENT_TARGET,
+    BasaltTx, ChainedForward, Estimate, MempoolSnapshot, PATIENT_TARGET, PackageStats, PendingPayout,
+    PendingSweep, URGENT_TARGET,
 };
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 use serde::de::IgnoredAny;
@@ -22,6 +22,8 @@ use super::rpc::{Answer, Call, Rpc};
 
 /// It is no fault of the server's if the payout leaves its mempool between two calls, unless that happens every time.
 const RETRIES_AFTER_A_REPLACEMENT: u32 = 2;
+/// A cluster holds no more transactions.
+const LONGEST_CHAIN: u64 = 64;
 
 /// The one parameter of a call. As JSON values, the coins of a recycle would take megabytes.
 #[derive(Serialize)]
@@ -209,10 +211,34 @@ async fn sweeps(
                 (PackageStats { count: 1, ..PackageStats::default() }, FeeRate::ZERO, BasaltHeight::ZERO)
             }
         };
-        sweeps.push(PendingSweep { txid, coins, with_descendants, chunk_rate, entered });
+        let last_behind = last_behind(rpc, txid, with_descendants.count).await?;
+        sweeps.push(PendingSweep { txid, coins, with_descendants, chunk_rate, entered, last_behind });
     }
     health.note(Need::Entries, trouble);
     Ok(sweeps)
+}
+
+/// Follows the connectors from `first`, which makes `count` transactions with its descendants.
+async fn last_behind(rpc: &Rpc, first: Txid, count: u64) -> Result<Option<Box<ChainedForward>>, Error> {
+    let mut txid = first;
+    for _ in 1..count.min(LONGEST_CHAIN) {
+        let next = spenders(rpc, &[PendingSweep::next_connector(txid)]).await?.pop().flatten();
+        let Some(next) = next else { break };
+        txid = next;
+    }
+    if txid == first {
+        return Ok(None);
+    }
+    let [raw, entry] = rpc
+        .calls([("getrawtransaction", [Param::Txid(txid)]), ("getmempoolentry", [Param::Txid(txid)])])
+        .await?;
+    let tx: Transaction = deserialize_hex(&raw.parse::<String>()?).map_err(Error::unexpected)?;
+    let entry: Entry = entry.parse()?;
+    let (with_descendants, chunk_rate, entered) =
+        (entry.with_descendants(), entry.chunk_rate(), entry.height);
+    let pending =
+        PendingSweep { txid, coins: Vec::new(), with_descendants, chunk_rate, entered, last_behind: None };
+    Ok(Some(Box::new(ChainedForward { tx: BasaltTx::from(&tx), pending })))
 }
 
 fn spenders_of<'a>(coins: impl IntoIterator<Item = &'a OutPoint>) -> Call<[Param; 1]> {

@@ -329,6 +329,24 @@ pub struct PendingSweep {
     pub chunk_rate: FeeRate,
     /// Basalt's height when it entered the mempool.
     pub entered: BasaltHeight,
+    /// The last of the forwards that follow it, each by the connector of the one before. Only a reorg leaves any.
+    pub last_behind: Option<Box<ChainedForward>>,
+}
+
+impl PendingSweep {
+    /// The connector that the forward `txid` makes.
+    pub fn next_connector(txid: Txid) -> OutPoint {
+        OutPoint::new(txid, 1)
+    }
+}
+
+/// A pending forward that spends the connector of another pending one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChainedForward {
+    /// The forward.
+    pub tx: BasaltTx,
+    /// How it stands in the mempool.
+    pub pending: PendingSweep,
 }
 
 /// What some transactions in the mempool add up to.

@@ -19,6 +19,8 @@ pub enum Urgency {
     /// A sweep that a saved withdrawal, a deposit or a top-up waits for, with the size of its coins.
     Awaited(Sats),
     Forward,
+    /// A forward that only [gets out of another's way](super::chained), and need not be mined.
+    Eviction,
     /// Any other sweep, likewise.
     Patient(Sats),
 }
@@ -74,7 +76,7 @@ impl Urgency {
     pub(super) fn coin(self) -> Sats {
         match self {
             Self::Awaited(coin) | Self::Patient(coin) => coin,
-            Self::Payout | Self::Forward => Sats::ZERO,
+            Self::Payout | Self::Forward | Self::Eviction => Sats::ZERO,
         }
     }
 
@@ -82,6 +84,7 @@ impl Urgency {
     pub(super) fn market(self, mempool: &MempoolView) -> FeeRate {
         match self {
             Self::Payout | Self::Forward => mempool.market.urgent,
+            Self::Eviction => FeeRate::ZERO,
             Self::Awaited(_) => without_our_sweeps(mempool, mempool.market),
             Self::Patient(_) => mempool.market.patient,
         }
@@ -99,6 +102,7 @@ impl Urgency {
                 return raised_payout(mempool, ahead(mempool.highest_urgent) + SWEEP_PREMIUM, missed);
             }
             Self::Awaited(coin) => ahead(mempool.highest_urgent.max(mempool.highest_patient)) + hair(coin),
+            Self::Eviction => return FeeRate::ZERO,
             Self::Forward => over(mempool.highest_urgent),
             Self::Patient(coin) => ahead(mempool.highest_patient) + hair(coin),
         };
@@ -112,7 +116,7 @@ impl Urgency {
         let (patience, quarters) = match self {
             Self::Payout => (2, 4 * PAYOUT_RAISE),
             Self::Awaited(_) => (2, 8),
-            Self::Forward | Self::Patient(_) => (3, 5),
+            Self::Forward | Self::Eviction | Self::Patient(_) => (3, 5),
         };
         if missed.blocks < patience { estimate } else { estimate.max(missed.rate).scaled(quarters, 4) }
     }

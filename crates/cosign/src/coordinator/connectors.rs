@@ -70,7 +70,7 @@ impl<'a> Connectors<'a> {
     ///
     /// A rise of the market by a hair can leave behind a crowd of deposits that cannot pay for forwards of their own. So they get one only
     /// while fewer than two are held in any way. To hold the others too, the market must rise by several times.
-    fn free(&self, can_pay_alone: bool) -> Option<OutPoint> {
+    pub(super) fn free(&self, can_pay_alone: bool) -> Option<OutPoint> {
         let held = self.all.iter().filter(|(_, spender)| spender.is_some()).count();
         let free = self.open().find(|(_, spender)| spender.is_none());
         free.filter(|_| can_pay_alone || held < OPEN).map(|&(coin, _)| coin)

@@ -2,9 +2,10 @@
 //!
 //! A higher fee mends only a refusal that is about the fee. After any other, the same spend is tried again at the same fee, with a growing
 //! pause. Basalt does not say which input it dislikes, so the deposits of a refused forward are halved until one is left, and the others go
-//! without it.
+//! without it. Each round tries them all first, since the fault may have been the server's.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::iter;
 
 use bitcoin::{OutPoint, Txid};
 use books::basalt::{Failure, Ground};
@@ -57,30 +58,44 @@ pub(super) struct Refusals {
 /// The search for the deposits that Basalt refuses.
 #[derive(Default)]
 struct Search {
-    /// One of these is to blame. The next forward leaves out the second half.
+    /// One of these is to blame.
     suspects: Vec<OutPoint>,
-    /// Those that were the only suspect. A server that refuses everything makes one of each deposit, so the first is tried now and then.
+    /// Those that were the only suspect. A server that refuses everything makes one of each deposit.
     culprits: VecDeque<OutPoint>,
-    next_trial: Timer,
+    next: Attempt,
+}
+
+/// The forwards of one round, each of which follows at once on the refusal of the last.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Attempt {
+    /// It comes first, since a deposit that was left out for nothing may be unable to pay without the others.
+    #[default]
+    All,
+    /// The culprits take turns, since Basalt may have come to accept one.
+    WithOneCulprit,
+    WithoutCulprits,
 }
 
 impl Refusals {
-    pub(super) fn is_paused(&self, now: Millis, first_input: &OutPoint) -> bool {
-        self.pauses.get(first_input).is_some_and(|(_, pause)| pause.is_running(now))
-    }
-
-    /// The deposits that the next forward leaves out.
-    pub(super) fn left_out(&self, now: Millis) -> BTreeSet<OutPoint> {
-        self.searches.values().flat_map(|search| search.left_out(now)).collect()
+    /// What a spend of `first_input` may leave out now, in the order to try. A forward's connector is one of `set`.
+    pub(super) fn to_leave_out(
+        &self,
+        now: Millis,
+        first_input: &OutPoint,
+        set: Option<Epoch>,
+    ) -> Vec<BTreeSet<OutPoint>> {
+        let is_paused = self.pauses.get(first_input).is_some_and(|(_, pause)| pause.is_running(now));
+        let search = set.and_then(|set| self.searches.get(&set));
+        search.into_iter().flat_map(Search::to_leave_out).chain((!is_paused).then(BTreeSet::new)).collect()
     }
 
     /// A block may have mended anything. It also gives other deposits their turn, in case those that had it cannot pay.
     pub(super) fn block_connected(&mut self, view: &View) {
         self.pauses.retain(|coin, _| view.books.holds(coin));
         self.pauses.values_mut().for_each(|(_, pause)| pause.stop());
-        for Search { suspects, culprits, .. } in self.searches.values_mut() {
-            suspects.reverse();
-            culprits.rotate_left(usize::from(!culprits.is_empty()));
+        for search in self.searches.values_mut() {
+            search.suspects.reverse();
+            search.next = Attempt::All;
         }
     }
 
@@ -97,6 +112,7 @@ impl Refusals {
         if let Duty::Forward(set) = duty
             && let Some(search) = self.searches.get_mut(set)
         {
+            search.next = Attempt::All;
             search.suspects.retain(|deposit| !inputs.contains(deposit));
             if search.culprits.iter().any(|deposit| inputs.contains(deposit)) {
                 search.culprits.clear();
@@ -104,45 +120,56 @@ impl Refusals {
         }
     }
 
-    pub(super) fn refused(&mut self, now: Millis, sent: &Sent, failure: &Failure, rank: u64) {
-        let Some((first, deposits)) = sent.inputs.split_first() else { return };
+    /// Returns whether the forward should be tried again at once, with fewer deposits.
+    pub(super) fn refused(&mut self, now: Millis, sent: &Sent, failure: &Failure, rank: u64) -> bool {
+        let Some((first, deposits)) = sent.inputs.split_first() else { return false };
         let (backoff, pause) = self.pauses.entry(*first).or_default();
-        let length = backoff.after(sent.txid, failure, rank);
-        pause.start(now, length);
-        let Duty::Forward(set) = sent.duty else { return };
+        pause.start(now, backoff.after(sent.txid, failure, rank));
+        let Duty::Forward(set) = sent.duty else { return false };
         // One refusal can be a lost race. A server that is away has judged no deposit.
         let may_blame = matches!(failure.ground(), Some(Ground::Spent | Ground::Other));
-        if may_blame && (backoff.count > 1 || self.searches.contains_key(&set)) {
-            let search = self.searches.entry(set).or_default();
-            if search.narrow(deposits) {
-                search.next_trial.start(now, length);
-                pause.stop();
-            }
+        if !may_blame || (backoff.count <= 1 && !self.searches.contains_key(&set)) {
+            self.searches.entry(set).and_modify(|search| search.next = Attempt::All);
+            return false;
         }
+        let search = self.searches.entry(set).or_default();
+        search.narrow(deposits);
+        search.next != Attempt::All
     }
 }
 
 impl Search {
-    fn left_out(&self, now: Millis) -> impl Iterator<Item = OutPoint> {
-        let on_trial = usize::from(!self.next_trial.is_running(now));
-        let later = self.suspects.iter().skip(self.suspects.len().div_ceil(2));
-        later.chain(self.culprits.iter().skip(on_trial)).copied()
+    /// It leaves out half of the suspects, and then ever fewer, in case the other deposits cannot pay without them.
+    fn to_leave_out(&self) -> impl Iterator<Item = BTreeSet<OutPoint>> {
+        let culprits = self.culprits.iter().skip(usize::from(self.next == Attempt::WithOneCulprit));
+        let ever_fewer = iter::successors(Some(self.suspects.len() / 2), |&it| (it > 0).then_some(it / 2));
+        let without = move |count| culprits.clone().chain(self.suspects.iter().rev().take(count)).copied();
+        let choices = ever_fewer.filter(|_| self.next != Attempt::All).map(without).map(BTreeSet::from_iter);
+        choices.filter(|it| !it.is_empty())
     }
 
-    /// Takes the `deposits` of a refused forward, and returns whether it knows which one to blame.
-    fn narrow(&mut self, deposits: &[OutPoint]) -> bool {
-        if let Some(place) = self.culprits.iter().position(|it| deposits.contains(it)) {
-            self.culprits.rotate_left(place + 1);
-            return true;
+    /// Takes the `deposits` of a refused forward.
+    fn narrow(&mut self, deposits: &[OutPoint]) {
+        let has_culprit = self.culprits.iter().any(|it| deposits.contains(it));
+        if !has_culprit {
+            self.suspects.retain(|it| deposits.contains(it));
+            if self.suspects.is_empty() {
+                self.suspects = deposits.to_vec();
+            }
         }
-        self.suspects.retain(|it| deposits.contains(it));
-        if self.suspects.is_empty() {
-            self.suspects = deposits.to_vec();
-        }
-        let is_found = self.suspects.len() == 1;
+        let is_found = !has_culprit && self.suspects.len() == 1;
         if is_found {
             self.culprits.extend(self.suspects.pop());
         }
-        is_found
+        self.next = match self.next {
+            Attempt::All if has_culprit && self.culprits.len() > 1 => Attempt::WithOneCulprit,
+            Attempt::All => Attempt::WithoutCulprits,
+            Attempt::WithOneCulprit => {
+                self.culprits.rotate_left(usize::from(!self.culprits.is_empty()));
+                Attempt::WithoutCulprits
+            }
+            Attempt::WithoutCulprits if is_found => Attempt::WithoutCulprits,
+            Attempt::WithoutCulprits => Attempt::All,
+        };
     }
 }

@@ -8,7 +8,8 @@ use basalt::faucet::{self, Faucet};
 use basalt::{Ledger, Rate, Rules};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
 use books::basalt::{
-    self as wire, Estimate, Fetched, MempoolSnapshot, PackageStats, PendingPayout, PendingSweep, Reply,
+    self as wire, ChainedForward, Estimate, Fetched, MempoolSnapshot, PackageStats, PendingPayout,
+    PendingSweep, Reply,
 };
 use books::follower::Follower;
 use books::records::Balance;
@@ -874,17 +875,24 @@ fn snapshot(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint], lacks_chunks: 
                 .filter(|it| mempool.spender(it).is_some()),
         ),
     });
+    let pending = |entry: &basalt::Entry| PendingSweep {
+        txid: entry.txid,
+        coins: Vec::new(),
+        with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
+        chunk_rate: chunk_rate(entry),
+        entered: BasaltHeight(entry.height),
+        last_behind: None,
+    };
+    let last_behind = |first: &basalt::Entry| {
+        let next = |it: &&basalt::Entry| mempool.spender(&PendingSweep::next_connector(it.txid));
+        let last = std::iter::successors(next(&first), next).last()?;
+        Some(Box::new(ChainedForward { tx: (&*last.tx).into(), pending: pending(last) }))
+    };
     let mut sweeps = BTreeMap::new();
     for (&coin, entry) in coins.iter().filter_map(|coin| Some((coin, mempool.spender(coin)?))) {
         sweeps
             .entry(entry.txid)
-            .or_insert_with(|| PendingSweep {
-                txid: entry.txid,
-                coins: Vec::new(),
-                with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
-                chunk_rate: chunk_rate(entry),
-                entered: BasaltHeight(entry.height),
-            })
+            .or_insert_with(|| PendingSweep { last_behind: last_behind(entry), ..pending(entry) })
             .coins
             .push(coin);
     }

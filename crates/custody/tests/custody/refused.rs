@@ -119,6 +119,24 @@ fn deposits_come_in_soon_after_a_spell_in_which_basalt_refused_every_forward() {
     assert!(deposits.iter().all(|it| has_arrived(&bench, it)));
 }
 
+#[test]
+fn deposits_that_can_pay_only_together_come_in_after_such_a_spell() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(50);
+    let deposits = [1, 2, 3, 4].map(|owner| pay(&mut bench, 0, owner, 1_000_000, primitives::Sats(10_000)));
+    bench.refuses = Box::new(|_| Some("scriptpubkey"));
+    mine(&mut bench, 1);
+    bench.run(MINUTE.times(2));
+    let forwards = Vec::from_iter(bench.signed.iter().filter(|it| it.input.len() > 2));
+    assert!(!forwards.is_empty() && forwards.iter().all(|it| it.input.len() > 3), "two could pay");
+    assert!(signed_in_a_minute(&mut bench) <= 60);
+
+    bench.refuses = Box::new(|_| None);
+    mine(&mut bench, 3);
+
+    assert!(deposits.iter().all(|it| has_arrived(&bench, it)));
+}
+
 /// Every signer derives a payout's inputs, and its terms cannot leave one out. We know of no coin in the books that Basalt refuses.
 #[test]
 #[should_panic(expected = "the queue waits")]

@@ -274,3 +274,39 @@ fn deposits_that_are_too_few_to_replace_their_forward_share_one_with_newcomers()
     mine(&mut bench, 2);
     assert!(few.iter().all(|it| bench.ledger.coin(&it.outpoint).is_none()));
 }
+
+/// A large deposit's forward, and behind its connector that of 300 payments of `amount`. A reorg has put both back into the mempool,
+/// and the payments too unless they `stay_mined`.
+fn chained_by_a_reorg(amount: u64, stay_mined: bool) -> (Bench, Deposit) {
+    let mut bench = lasting();
+    loop {
+        let large = pay(&mut bench, 0, 1, COIN / 10, LIMIT);
+        mine(&mut bench, 1);
+        let first = bench.ledger.mempool().spender(&large.outpoint).unwrap().txid;
+        let crowd = forwarded(&mut bench, 300, amount);
+        // A forward takes the first connector by txid, which is the newest one only now and then.
+        if bench.ledger.mempool().spender(&bitcoin::OutPoint::new(first, 1)).is_none() {
+            mine(&mut bench, 1);
+            continue;
+        }
+        let payments = bench.ledger.transaction(&crowd[0].outpoint.txid).unwrap().clone();
+        bench.set_market(12);
+        bench.ledger.reorg(1).unwrap();
+        bench.ledger.mine_privately(stay_mined.then_some(payments));
+        assert!(bench.ledger.mempool().with_descendants(first).len() > 1);
+        return (bench, large);
+    }
+}
+
+#[test]
+fn a_deposit_neither_waits_nor_pays_for_a_later_forward_that_a_reorg_has_put_behind_its_own() {
+    for (amount, stay_mined) in [(1_000_000, false), (1_000_000, true), (1_700, false), (1_700, true)] {
+        let (mut bench, large) = chained_by_a_reorg(amount, stay_mined);
+
+        mine_slowly(&mut bench, BLOCKS_TO_ARRIVE);
+
+        assert!(has_arrived(&bench, &large), "beside payments of {amount} sat; mined: {stay_mined}");
+        let forward = crate::forwarding::forward_of(&bench, &large);
+        assert!(forward.output[0].value.to_sat() > large.amount.0 - 6_000, "{forward:?}");
+    }
+}
