@@ -72,8 +72,13 @@ pub fn validate(
     lock: Option<BlockId>,
     proposal: &Proposal,
 ) -> Result<Approved, Refusal> {
-    let is_forward = matches!(proposal.terms, Terms::Forward(_) | Terms::Joint(_));
-    require(!view.is_halted || is_forward, Refusal::NotReady)?;
+    let repays_advances = match proposal.terms {
+        Terms::Forward(_) | Terms::Joint(_) => true,
+        // Funds are lost if it relies on an unsealed block. It would settle a rewind that no operator has accepted.
+        Terms::Payout(terms) => view.may_post_in_a_halt() && terms.relies_on == view.chain.sealed(),
+        Terms::Sweep(_) => false,
+    };
+    require(!view.is_halted || repays_advances, Refusal::NotReady)?;
     // Coins and the reserve are read at one Basalt block, so both sides must mean the same one.
     require(proposal.basalt_height >= view.books.height(), Refusal::BehindOnBasalt)?;
     require(proposal.basalt_block == view.books.block(), Refusal::AheadOnBasalt)?;
@@ -116,7 +121,10 @@ fn validate_payout(
     // The baton then commits to the election of the set that holds it. No fork from before that election can be paid
     // from, so no older set's keys, which may have been sold, can vote the usual rate down and elect a thief.
     require(relies_on.height >= view.genesis.params.closing_height(terms.to), Refusal::StaleSeal)?;
-    require(!view.is_short() || top_ups::budget(view).is_some(), Refusal::BooksDoNotBalance)?;
+    require(
+        view.is_halted || !view.is_short() || top_ups::budget(view).is_some(),
+        Refusal::BooksDoNotBalance,
+    )?;
     validate_spend_path(view, view.home(), terms.spend_path)?;
 
     let payout = Payout::build(view, terms)?;

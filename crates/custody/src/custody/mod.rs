@@ -404,8 +404,8 @@ impl Custody {
                 let forwards = |epoch| books.is_none_or(|books| forwards(cx.chain, books, epoch));
                 self.tracker.watchlist.sealed.derived(&pages, forwards);
             }
-            (Outcome::Signed { coordinator, answers, is_forward }, _) => {
-                self.signer.signed(coordinator, answers, is_forward, priority)
+            (Outcome::Signed { coordinator, answers, may_leave_in_a_halt }, _) => {
+                self.signer.signed(coordinator, answers, may_leave_in_a_halt, priority)
             }
             (Outcome::NoncesMade { coordinator, session, nonces }, _) => {
                 self.signer.nonces_made(cx, coordinator, session, nonces)

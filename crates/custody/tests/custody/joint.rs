@@ -474,3 +474,24 @@ fn behind_the_first_handover_of_the_third_rules_a_payment_comes_back_by_a_connec
 
     assert_comes_back(&mut bench);
 }
+
+#[test]
+fn a_halted_vault_posts_the_third_rules_again_and_pays_nobody_if_the_reorg_has_undone_their_posting() {
+    let (mut bench, _) = undo_payment(Bench::new(&[COIN; 5]), 0, |bench| {
+        crate::deposits::amend_the_rules(bench, chain::Rules::THIRD);
+        bench.run(Millis(5_000));
+        bench.hand_over();
+        bench.save(&[50_000]);
+        pay(bench, 2, 1, COIN, LIMIT)
+    });
+    let books = |bench: &Bench| bench.witness().peg().books().map(|it| (it.rules(), *it.baton())).unwrap();
+    let (rules, before) = books(&bench);
+    assert!(!rules.names_payments() && bench.witness().is_halted_by_a_credit());
+
+    mine(&mut bench, 3 * BURIED_DEPTH);
+
+    let (rules, after) = books(&bench);
+    assert!(bench.witness().reserve().loss(&bench.chain) <= LIMIT && rules.names_payments());
+    assert_eq!((after.number, after.address, after.paid), (before.number + 1, before.address, before.paid));
+    assert_eq!(bench.signed_for(Terms::Payout(bench.payout_terms())), Err(Refusal::NotReady));
+}

@@ -80,6 +80,8 @@ pub struct Payout<'a> {
     pub for_fetching: Option<Sats>,
     /// Whether all that it does is to settle its block.
     pub only_settles: bool,
+    /// Whether it is [a halted vault's](View::may_post_in_a_halt).
+    only_posts: bool,
     /// Why it does not pay the next withdrawal too, if one is due.
     pub delay: Option<Delay>,
 }
@@ -94,6 +96,8 @@ impl<'a> Payout<'a> {
         let to = view.vault_of(terms.to).ok_or(Refusal::UnknownEpoch)?;
         let connectors = connectors::outputs(view, terms, from, to)?;
         let queue = due(view, terms.relies_on).ok_or(Refusal::NotSealed)?;
+        // The loss may exceed the reserve until this payout lets the deposits come back, so it is left out of that one's budget.
+        let view = &View { loss: if view.is_halted { Sats::ZERO } else { view.loss }, ..*view };
         let commitment = Commitment {
             paid: baton.paid,
             relies_on: terms.relies_on,
@@ -157,6 +161,7 @@ impl<'a> Payout<'a> {
             fee_outputs: fee_outputs.len(),
             for_fetching: is_fetch.then_some(draft.in_fee_outputs),
             only_settles: !does_something,
+            only_posts: view.is_halted,
             delay,
         })
     }
@@ -167,7 +172,9 @@ impl<'a> Payout<'a> {
         require(fee <= self.most_fee, Refusal::OverBudget)?;
         let baton = self.to.output(self.remainder.saturating_sub(fee));
         let outputs = [baton].into_iter().chain(self.outputs.iter().cloned()).collect();
-        Ok(Spend::new(self.from, self.spend_path, &self.inputs, outputs))
+        let mut spend = Spend::new(self.from, self.spend_path, &self.inputs, outputs);
+        spend.only_posts = self.only_posts;
+        Ok(spend)
     }
 }
 

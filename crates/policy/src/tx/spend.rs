@@ -38,6 +38,8 @@ pub struct Spend {
     pub deposits: Box<[Deposit]>,
     /// If it is a [joint forward](super::joint), the set that has its connector and the set that has its deposits. `vault` is one of them.
     joint: Option<Box<[Vault; 2]>>,
+    /// Whether it is the payout of a halted vault.
+    pub(super) only_posts: bool,
 }
 
 /// The aggregate keys of a spend, and what they sign.
@@ -83,6 +85,7 @@ impl Spend {
             amounts,
             deposits: Box::default(),
             joint: None,
+            only_posts: false,
         }
     }
 
@@ -127,6 +130,11 @@ impl Spend {
 
     pub fn is_forward(&self) -> bool {
         !self.deposits.is_empty()
+    }
+
+    /// Whether a signature for it may leave a signer that has halted since it began to sign.
+    pub fn may_leave_in_a_halt(&self) -> bool {
+        self.is_forward() || self.only_posts
     }
 
     pub fn leaf(&self) -> &Leaf {

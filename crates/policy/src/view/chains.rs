@@ -26,7 +26,7 @@ pub struct View<'a> {
     pub vaults: &'a Vaults,
     /// See [`Books::loss`].
     pub loss: Sats,
-    /// Whether an undone credit has stopped all signing but that of the forwards that repay advances.
+    /// Whether an undone credit has stopped all signing but that of the forwards that repay advances, and [what they need](Self::may_post_in_a_halt).
     pub is_halted: bool,
 }
 
@@ -85,12 +85,22 @@ impl<'a> View<'a> {
         !self.is_halted || self.chain.advance(account) > Sats::ZERO
     }
 
+    /// Whether a halted vault may make the one payout that pays nobody, and only posts the rules under which forwards name their payments.
+    ///
+    /// The reorg has undone that posting, and with it every connector by which the undone deposits of a newer set could come back.
+    pub fn may_post_in_a_halt(&self) -> bool {
+        let sealed = self.chain.rules_at(self.chain.sealed().height);
+        self.is_halted && sealed.names_payments() && !self.books.rules().names_payments()
+    }
+
     /// The epoch that a payout sends the baton to: that of the set in office, unless the baton must stay where it is.
     pub fn destination(&self) -> Epoch {
         let office = self.chain.office().epoch();
         // Devices can keep back the seating that the payouts before went by, and then the set in office is among those that they named.
         let fits = (1..=self.most_skipped() + 1).contains(&self.unnamed().count());
-        let held_at = self.home().filter(|home| home.epoch() < office && (!fits || self.must_stay_at(home)));
+        let held_at = self.home().filter(|home| {
+            home.epoch() < office && (!fits || self.may_post_in_a_halt() || self.must_stay_at(home))
+        });
         held_at.map_or(office, Vault::epoch)
     }
 

@@ -40,6 +40,9 @@ pub(super) struct Choice {
 
 impl Builder<'_> {
     pub(super) fn choose(&self, planner: Planner, queue: &[Withdrawal]) -> Result<Choice, Refusal> {
+        if self.view.is_halted {
+            return self.only_post();
+        }
         if self.view.is_short() {
             return self.fetch_top_ups(planner);
         }
@@ -92,6 +95,14 @@ impl Builder<'_> {
 
     fn fee_cap(&self) -> primitives::FeeRate {
         self.view.chain.params_at(self.terms.relies_on.height).fee_cap
+    }
+
+    /// The payout of [a halted vault](crate::view::chains::View::may_post_in_a_halt), which pays nobody and funds nothing.
+    fn only_post(&self) -> Result<Choice, Refusal> {
+        require(self.view.may_post_in_a_halt(), Refusal::NotReady)?;
+        let draft = self.add(self.bare(), &[]).map_err(Refusal::Delayed)?;
+        let fee_budget = self.fee_budget(draft);
+        Ok(Choice { draft, fee_outputs: Vec::new(), delay: None, bound: None, fee_budget, is_fetch: false })
     }
 
     /// A payout that pays nobody, and funds the sweep of the [top-ups](top_ups) at their own expense.
