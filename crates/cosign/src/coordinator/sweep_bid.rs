@@ -1,10 +1,7 @@
 //! Who waits for each sweep, and what it therefore [claims](super::claim).
 
-use bitcoin::OutPoint;
 use books::basalt::PendingSweep;
 use policy::tx::delay::Delay;
-use policy::tx::fee_outputs::Planner;
-use policy::tx::spend::fullest_script;
 use policy::tx::sweep::{self, Sweep};
 use policy::tx::{funding, payout};
 use policy::view::chains::View;
@@ -89,19 +86,6 @@ impl SweepBid<'_> {
     pub(super) fn will_mine(self, pending: &PendingSweep) -> bool {
         let asks = self.urgency.asks(self.urgency.market(self.mempool), self.missed(pending));
         pending.chunk_rate >= self.cap().map_or(asks, |cap| asks.min(cap))
-    }
-
-    /// Whether `inputs` are only spare fee outputs that nobody waits for, and `conflict` moves coins too. The next sweep of those coins
-    /// evicts it with a fee that it must pay anyway. Dust may never get another sweep.
-    pub(super) fn leaves_to_others(self, inputs: &[OutPoint], conflict: &PendingSweep) -> bool {
-        let (view, address) = (self.view, self.from.into());
-        let (holding, dust) =
-            (view.books.at(address), Planner::as_posted(view.genesis, view.books).dust_limit(address));
-        let spare = conflict.coins.iter().filter(|it| holding.fee_outputs.contains_key(it)).count();
-        matches!(self.urgency, Urgency::Patient(_))
-            && inputs.iter().all(|it| holding.fee_outputs.contains_key(it))
-            && holding.largest_first().next().is_some_and(|(_, amount)| amount > dust)
-            && conflict.with_descendants.size > sweep::size(self.from, fullest_script(self.from), spare)
     }
 
     fn worst_missed(self, conflicts: &[&PendingSweep]) -> Missed {

@@ -139,24 +139,6 @@ fn funded_sweeps_that_nobody_waits_for_sit_out_a_market_over_the_cap() {
 }
 
 #[test]
-fn spare_fee_outputs_do_not_pay_for_evicting_the_sweeps_that_larger_ones_replace() {
-    let mut bench =
-        vault(300, Params { reserve_target: Sats(39 * COIN + 9 * COIN / 10), ..Params::default() });
-    bench.hand_over();
-    (0..12).for_each(|_| mine_over(&mut bench, 8));
-    let spare_homes = bench.signed.iter().filter(|tx| tx.output.len() == 1 && tx.input.len() < 10);
-    for tx in spare_homes {
-        let spent: u64 = tx
-            .input
-            .iter()
-            .map(|it| bench.ledger.output_of(it.previous_output).unwrap().value.to_sat())
-            .sum();
-        let rate = (spent - tx.output[0].value.to_sat()) / tx.vsize() as u64;
-        assert!(rate <= 12, "{} inputs went at {rate} sat/vB", tx.input.len());
-    }
-}
-
-#[test]
 fn a_paused_recycle_funds_the_sweeps_of_the_whole_queue_at_once() {
     let at_the_floor = Params { reserve_target: Sats(50 * COIN), ..Params::default() };
     for (market, params) in [(1_100, Params::default()), (5, at_the_floor)] {

@@ -15,7 +15,7 @@ pub(crate) const VAULT_OUTPUT_BYTES: u64 = 43;
 pub(crate) const IMPOSSIBLE: VBytes = VBytes(u32::MAX as u64);
 
 /// As large as a witness of `vault` can be. Only a hostile coordinator fills every seat.
-pub fn fullest_script(vault: &Vault) -> SpendPath {
+pub(crate) fn fullest_script(vault: &Vault) -> SpendPath {
     let (signers, tier) = (vault.signers(), Tier::Emergency);
     SpendPath::Script { tier, members: (signers.seats().count() - signers.devices_needed(tier)) as u8 }
 }
