@@ -48,18 +48,20 @@ pub fn keep(store: &dyn Store, commitment: &Commitment) {
 
 /// Gives up the snapshots that no new node will ask for, and returns the others. The buried baton relies on the block at `anchored`.
 ///
-/// A new node can prove only a snapshot that is carried at or below that block. The one before stays for those who are still fetching it,
-/// unless this node prunes.
+/// A new node can prove only a snapshot that is carried at or below that block, so the newest of those always stays, however many come
+/// after it. The one before stays for those who are still fetching it, unless this node prunes.
 pub fn trim(store: &dyn Store, chain: &Chain, anchored: Height) -> Vec<Commitment> {
-    let provable = chain.commitments().filter(|(carrier, _)| carrier.height <= anchored);
-    let oldest =
-        provable.map(|(_, it)| it.block.height).nth(usize::from(!chain.prunes())).unwrap_or_default();
     let (mut all, mut stay) = (kept(store), Vec::new());
+    let provable = || chain.commitments().filter(|(carrier, _)| carrier.height <= anchored).map(|(_, it)| it);
+    let oldest = provable().map(|it| it.block.height).nth(usize::from(!chain.prunes())).unwrap_or_default();
+    let is_recent = |it: &Commitment| all.first().is_some_and(|first| it.block.height >= first.block.height);
+    let needed = provable().take_while(is_recent).find(|it| all.contains(it));
     while let Some(commitment) = all.pop() {
         let is_of_use = chain.snapshot_signers(commitment.block).is_some()
             || chain.commitment_at(commitment.block.height).is_some();
         // One more is about to be made.
-        if commitment.block.height >= oldest && is_of_use && stay.len() + 1 < MOST_KEPT {
+        let has_room = stay.len() + 1 + usize::from(needed.is_some_and(|it| all.contains(&it))) < MOST_KEPT;
+        if Some(commitment) == needed || (commitment.block.height >= oldest && is_of_use && has_room) {
             stay.push(commitment);
         } else {
             KEPT.remove(store, &commitment.block.height);

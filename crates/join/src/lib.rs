@@ -7,7 +7,8 @@
 //! The node starts as any other does, and replays from genesis. Beside that, `joiner.rs` fills a second store, which then takes the place of
 //! the first. It holds up the replay only while checked bytes keep coming. So a network without a snapshot costs no wait, and no peer can
 //! make the node hang. `anchor.rs` finds the payout, `proof.rs` the commitment and `transfer.rs` the chunks, and `backfill.rs` later fetches
-//! the old blocks. Every node runs `keeper.rs` and `server.rs` for those who come after it.
+//! the old blocks. Every node runs `keeper.rs` and `server.rs` for those who come after it, and `other_copies.rs` notices when it
+//! alone has the old blocks.
 //!
 //! [`Join`] has no clock, socket or thread of its own.
 
@@ -19,6 +20,7 @@ mod job;
 mod joiner;
 mod keeper;
 pub mod message;
+mod other_copies;
 mod progress;
 mod proof;
 #[cfg(feature = "testing")]
@@ -46,6 +48,7 @@ pub use crate::job::{Done, Job};
 use crate::joiner::Joiner;
 use crate::keeper::Keeper;
 use crate::message::{Answer, Message, Question};
+use crate::other_copies::OtherCopies;
 pub use crate::progress::Progress;
 pub use crate::proof::SnapshotProof;
 #[cfg(feature = "testing")]
@@ -83,7 +86,7 @@ pub enum Ending {
     Joined(Commitment),
     /// The replay got there first. Delete the second store.
     Replayed,
-    /// The snapshot could not be loaded, so the replay goes on. Delete the second store.
+    /// The snapshot could not be loaded, so the replay goes on. Delete the second store, and [begin](Join::begin) again later.
     Failed(SnapshotError),
 }
 
@@ -112,6 +115,7 @@ pub struct Join {
     sources: Sources,
     joiner: Option<Joiner>,
     backfill: Backfill,
+    other_copies: OtherCopies,
     /// Whether the store is marked as one that a snapshot may replace.
     is_marked: bool,
 }
@@ -122,7 +126,17 @@ impl Join {
         let (keeper, is_marked) = (Keeper::open(chain.genesis(), store.clone()), state::is_marked(&*store));
         let (server, sources, backfill) =
             (Server::default(), Sources::default(), Backfill::open(chain, store.clone()));
-        Self { store, own_node, keeper, server, sources, joiner: None, backfill, is_marked }
+        Self {
+            store,
+            own_node,
+            keeper,
+            server,
+            sources,
+            joiner: None,
+            backfill,
+            other_copies: OtherCopies::default(),
+            is_marked,
+        }
     }
 
     /// Whether the node's store is empty, or was so when a join began and has never caught up.
@@ -169,9 +183,18 @@ impl Join {
         self.backfill.wanted.is_some()
     }
 
+    /// Whether this node keeps every block, and its peers have said that they do not.
+    pub fn holds_the_last_copy(&self) -> bool {
+        self.other_copies.are_missing
+    }
+
     /// A peer has connected. It may be this node's own signer, which is its only peer.
     pub fn connect(&mut self, peer: Sender, is_own_signer: bool) {
         self.sources.connect(peer);
+        // The signer asks for the two of them, since they share their settings and are wiped together.
+        if !is_own_signer && peer != self.own_node {
+            self.other_copies.connect(peer);
+        }
         if let Some(joiner) = self.joiner.as_mut().filter(|_| is_own_signer) {
             joiner.expect_offer();
         }
@@ -180,6 +203,7 @@ impl Join {
     /// A peer is gone.
     pub fn disconnect(&mut self, peer: Sender) {
         self.server.disconnect(peer);
+        self.other_copies.disconnect(peer);
         self.sources.disconnect(peer);
     }
 
@@ -219,6 +243,9 @@ impl Join {
         let (sources, now) = (&mut self.sources, node.now.steady);
         match (asked.question, &mut self.joiner) {
             (Question::Offer, _) => sources.note_offer(asked.peer, answer.as_ref()),
+            (Question::Blocks(first), _) if self.backfill.wanted.is_none() => {
+                self.other_copies.handle_answer(asked.peer, first, answer, now)
+            }
             (Question::Blocks(_), _) => self.backfill.handle_answer(asked, answer, node.chain, sources, now),
             (_, Some(joiner)) => joiner.handle_answer(asked, answer, sources, now),
             (_, None) => {}
@@ -262,6 +289,9 @@ impl Join {
         self.step_joiner(node);
         if node.is_caught_up {
             self.backfill.step(&mut self.sources, now);
+            if self.backfill.wanted.is_none() {
+                self.other_copies.step(node.chain, &mut self.sources, now);
+            }
             if let Some((height, baton)) =
                 node.custody.basalt().buried_baton().filter(|_| node.chain.rules().commits_to_snapshots())
             {
@@ -285,7 +315,7 @@ impl Join {
             None => None,
         };
         if let Some(ending) = ending {
-            if std::mem::take(&mut self.is_marked) {
+            if ending == Ending::Replayed && std::mem::take(&mut self.is_marked) {
                 state::unmark(&*self.store);
             }
             if self.joiner.take().is_some() {

@@ -20,6 +20,9 @@ pub(crate) const STALL: Millis = Millis(60_000);
 /// The longest wait before a peer that offered nothing is asked again.
 pub(crate) const OFFER_INTERVAL: Millis = Millis(5_000);
 
+/// How often a node that keeps every block checks that a peer still has them too.
+pub(crate) const COPY_CHECK_INTERVAL: Millis = Millis(60_000);
+
 /// The first rest of a peer that has failed, or of a search that has. It doubles with each further failure.
 const FIRST_REST: Millis = Millis(500);
 const LONGEST_REST: Millis = Millis(60_000);

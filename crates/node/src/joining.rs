@@ -1,7 +1,7 @@
 //! What [joining by snapshot](join) needs of a real process: the second store, the answers of Basalt's server, and lines in the log.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use basalt_client::Client;
 use chain::Genesis;
@@ -22,6 +22,9 @@ const BATCHES_AT_ONCE: u32 = 4;
 pub(crate) struct Joining {
     directory: Arc<DataDir>,
     logged_at: Option<Instant>,
+    /// When to begin again after a failure, and the wait after the next one.
+    again_at: Option<Instant>,
+    wait: Duration,
 }
 
 impl Joining {
@@ -42,11 +45,33 @@ impl Joining {
         } else {
             directory.discard_joining()?;
         }
-        Ok(Self { directory: directory.clone(), logged_at: None })
+        Ok(Self {
+            directory: directory.clone(),
+            logged_at: None,
+            again_at: None,
+            wait: timeouts::JOIN_AGAIN_AFTER,
+        })
+    }
+
+    /// Begins again some time after a failure. The disk may have room by then, and a pruned Basalt server can serve no replay.
+    pub(crate) fn try_again(&mut self, replica: &mut Replica) {
+        if self.again_at.take_if(|at| *at <= Instant::now()).is_some() && replica.may_join() {
+            let empty = self.directory.discard_joining().map_err(DataDirError::from);
+            match empty.and_then(|()| self.directory.open_joining(replica.chain().network())) {
+                Ok(second) => replica.join_into(Arc::new(second)),
+                Err(error) => self.put_off(&error),
+            }
+        }
+    }
+
+    fn put_off(&mut self, error: &dyn std::error::Error) {
+        warn!(%error, "cannot join by snapshot; replaying from genesis, and trying again in {} s", self.wait.as_secs());
+        self.again_at = Some(Instant::now() + self.wait);
+        self.wait = (2 * self.wait).min(timeouts::LONGEST_WAIT_TO_JOIN_AGAIN);
     }
 
     /// Fails with [`Error::Joined`] if the process must now start over.
-    pub(crate) fn end(&self, ending: &Ending) -> Result<(), Error> {
+    pub(crate) fn end(&mut self, ending: &Ending) -> Result<(), Error> {
         match ending {
             Ending::Joined(snapshot) => {
                 let failed =
@@ -55,7 +80,7 @@ impl Joining {
                 info!(block = %snapshot.block, basalt = %snapshot.basalt_height, "joined by snapshot");
                 return Err(Error::Joined);
             }
-            Ending::Failed(error) => warn!(%error, "cannot join by snapshot; replaying from genesis"),
+            Ending::Failed(error) => self.put_off(error),
             Ending::Replayed => {}
         }
         if let Err(error) = self.directory.discard_joining() {

@@ -126,3 +126,25 @@ async fn a_healed_partition_stays_healed_and_the_cookie_stays_good_when_a_join_s
     assert!(network.log(WIPED).contains("joined by snapshot"));
     assert_eq!(std::fs::read(&cookie_file).unwrap(), cookie);
 }
+
+#[tokio::test]
+async fn a_node_that_could_not_store_its_snapshot_joins_once_it_can() {
+    let mut network = Network::with_epochs_of(40).await;
+    age(&mut network).await;
+    let others = Vec::from_iter(network.cluster.nodes().filter(|&it| it != WIPED));
+    network.cluster.partition(vec![others, vec![WIPED]]).unwrap();
+    network.cluster.faults_in_force().await;
+    network.cluster.kill(WIPED).unwrap();
+    network.cluster.wipe(WIPED).unwrap();
+    network.cluster.restart(WIPED).unwrap();
+    let client = network.cluster.client(WIPED).unwrap().clone();
+    eventually("the node runs", async || client.status().await.ok()).await;
+    // Every chunk is first written under this name, so none can be, as on a full disk.
+    std::fs::create_dir(network.file(WIPED, "data/store.joining/chunk.new")).unwrap();
+
+    network.cluster.heal().unwrap();
+
+    until_ready(&network, |_| true).await;
+    let log = network.log(WIPED);
+    assert!(log.contains("cannot join by snapshot") && log.contains("joined by snapshot"));
+}

@@ -49,6 +49,11 @@ impl Replica {
         self.joining.join.progress(self.stepped_at.steady)
     }
 
+    /// Whether it keeps every block, and its peers have said that they do not.
+    pub fn holds_the_last_copy(&self) -> bool {
+        self.joining.join.holds_the_last_copy()
+    }
+
     /// What this node has asked for counts against no peer's rate limit.
     pub(super) fn handle_join_message(
         &mut self,

@@ -202,10 +202,19 @@ alarm("key_in_use_elsewhere", message, false)
             });
         [conflict, custody, copied, twice, fees, limit, floor, emergency, void, clock, overdue]
             .into_iter()
+            .chain([self.last_copy()])
             .chain(self.alarms_about_this_build().into_iter().chain(self.alarms_about_finality()))
             .chain([delay.and_then(|it| self.late_payment(it))])
             .flatten()
             .collect()
+    }
+
+    fn last_copy(&self) -> Option<Alarm> {
+        self.replica.holds_the_last_copy().then(|| {
+            let message = "none of this node's peers has the old blocks, so it may hold the last copy; do not wipe it or let it prune \
+                           until another node without `prune` passes /readyz";
+            Alarm { name: "last_copy".into(), message: message.into(), stops_signing: false }
+        })
     }
 
     fn unconfirmed_settlement(&self) -> Option<Alarm> {

@@ -308,6 +308,23 @@ fn a_node_whose_snapshot_is_dropped_in_the_middle_turns_to_a_newer_one() {
 }
 
 #[test]
+fn a_node_joins_although_no_payout_has_been_mined_for_eight_epochs() {
+    let mut trial = old_network();
+    trial.cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(50_000)));
+    let committed = chain(&trial.cluster, WITNESS).commitments().count();
+    while chain(&trial.cluster, WITNESS).commitments().count() < committed + 8 {
+        assert!(trial.cluster.now() < seconds(600), "snapshots have stopped");
+        trial.work_for(seconds(1)).unwrap();
+    }
+    let host = follower(&trial.cluster);
+
+    join(&mut trial.cluster, host);
+
+    run_until(&mut trial.cluster, |it| it.is_ready(host));
+    assert!(custody::snapshots::kept(chain(&trial.cluster, WITNESS).store()).len() <= 6);
+}
+
+#[test]
 fn a_node_that_has_joined_serves_the_next() {
     let (mut trial, first_kept) = network_for_pruning();
     let cluster = &mut trial.cluster;
