@@ -81,6 +81,9 @@ pub enum Error {
         "the Basalt server is busy, and its work queue is full (503); if that lasts, raise its `rpcworkqueue`"
     )]
     Busy,
+    /// A proxy has turned the call away without passing it on.
+    #[error("the Basalt server's proxy limits the rate of calls (429); if that lasts, raise its limit")]
+    RateLimited,
     /// The server rejected the request with some other HTTP status.
     #[error("the Basalt server answered {0}; check that the URL names its RPC port")]
     Status(StatusCode),
@@ -125,6 +128,7 @@ impl Error {
             StatusCode::UNAUTHORIZED => Self::WrongPassword,
             StatusCode::FORBIDDEN => Self::Forbidden,
             StatusCode::SERVICE_UNAVAILABLE => Self::Busy,
+            StatusCode::TOO_MANY_REQUESTS => Self::RateLimited,
             _ => Self::Status(status),
         }
     }
@@ -148,6 +152,11 @@ impl Error {
 
     pub(super) fn unavailable(self) -> Failure {
         Failure::Unavailable(self.to_string())
+    }
+
+    /// Whether the call was never run, only because there were too many.
+    pub(super) fn is_overload(&self) -> bool {
+        matches!(self, Self::Busy | Self::RateLimited)
     }
 
     /// Whether the server has judged a transaction, and will not take it.

@@ -26,6 +26,8 @@ pub enum Need {
     Questions,
     /// A block of its best chain that was read before.
     OldBlocks,
+    /// A block that a late handover will need, while the server still has it.
+    Copies,
     /// The witnesses of such a block, and what they spend.
     Witnesses,
     /// A block that a reorg has undone.
@@ -59,6 +61,10 @@ impl Need {
                 ("cannot look up what clients ask for", "what clients ask for can be looked up again")
             }
             Self::OldBlocks => ("cannot read an old Basalt block", "old Basalt blocks can be read again"),
+            Self::Copies => (
+                "cannot copy a Basalt block that a late handover may need",
+                "Basalt's blocks can be copied again",
+            ),
             Self::Witnesses => ("cannot read a Basalt block's witnesses", "witnesses can be read again"),
             Self::StaleBlocks => {
                 ("cannot read a stale Basalt block", "stale Basalt blocks can be read again")

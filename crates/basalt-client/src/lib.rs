@@ -38,7 +38,7 @@ use primitives::BasaltHeight;
 use rpc::Rpc;
 use serde_json::json;
 use servers::{Keys, Network, Servers};
-pub use settings::{PerServer, Settings};
+pub use settings::{PerServer, Settings, SignedBlocks};
 
 /// A command has no loop of its own that would try again, so it waits a few seconds for a busy server.
 const RETRIES_OF_A_COMMAND: u32 = 12;
@@ -136,6 +136,10 @@ impl Client {
                 let block =
                     servers.ask(Need::OldBlocks, |it| blocks::download(&it.rpc, it.peer.as_ref(), hash));
                 Reply::OldBlock(block.await.map(Arc::new).map_err(Failure::from))
+            }
+            Request::BlockToKeep(hash) => {
+                let block = servers.ask(Need::Copies, |it| blocks::download(&it.rpc, it.peer.as_ref(), hash));
+                Reply::BlockToKeep(block.await.map(Arc::new).map_err(Failure::from))
             }
             Request::Witnesses(height) => Reply::Witnesses(
                 servers

@@ -88,7 +88,7 @@ impl Client {
         self.servers.ask(Need::Questions, |server| mempool::spenders(&server.rpc, outpoints)).await
     }
 
-    /// The outputs of a transaction, or only number `vout`. Some may be spent.
+    /// The outputs of a transaction, or only number `vout`. Some may be spent, and a pruned server leaves those out.
     pub async fn outputs(&self, txid: Txid, vout: Option<u32>) -> Result<Vec<(OutPoint, TxOut)>, Error> {
         self.servers.ask(Need::Questions, |server| outputs(&server.rpc, txid, vout)).await
     }
@@ -113,7 +113,11 @@ async fn outputs(rpc: &Rpc, txid: Txid, vout: Option<u32>) -> Result<Vec<(OutPoi
             match any_unspent(rpc, txid, guesses).await? {
                 None => return Ok(Vec::new()),
                 Some((utxo, _)) if vout.is_some() => return Ok(vec![(utxo.outpoint, utxo.output)]),
-                Some((utxo, tip)) => transaction_of(rpc, &utxo, tip).await?,
+                Some((utxo, tip)) => match transaction_of(rpc, &utxo, tip).await {
+                    // A pruned server knows only the outputs that are unspent.
+                    Err(error) if error.lacks_block() => return all_unspent(rpc, txid).await,
+                    tx => tx?,
+                },
             }
         }
     };
@@ -133,6 +137,15 @@ async fn any_unspent(
         }
     }
     Ok(None)
+}
+
+async fn all_unspent(rpc: &Rpc, txid: Txid) -> Result<Vec<(OutPoint, TxOut)>, Error> {
+    let mut found = Vec::new();
+    for outputs in OUTPUTS_GUESSED {
+        let outpoints = Vec::from_iter(outputs.map(|vout| OutPoint::new(txid, vout)));
+        found.extend(unspent(rpc, &outpoints).await?.into_iter().map(|(it, _)| (it.outpoint, it.output)));
+    }
+    Ok(found)
 }
 
 /// The transaction that made `utxo`, from the block that its confirmations at `tip` point to.

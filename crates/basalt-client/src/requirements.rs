@@ -1,7 +1,7 @@
 //! All that a node assumes about its Bitcoin Core, and the check of it. `docs/basalt.md` has the same list for operators.
 //!
 //! The check goes by what the server does, and never by the version that it claims. A node makes it before its first block, after every
-//! failure and now and then, since a server can be replaced while the node runs.
+//! failure but an overload, and now and then, since a server can be replaced while the node runs.
 //!
 //! | What | Since | Without it |
 //! |---|---|---|

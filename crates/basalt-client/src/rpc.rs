@@ -1,7 +1,7 @@
 //! Bitcoin Core's JSON-RPC and REST, with a bound on every answer's size and time.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bitcoin::BlockHash;
 use reqwest::redirect::Policy;
@@ -22,6 +22,9 @@ pub(super) const FORBIDDEN_METHOD: &str = "invalidateblock";
 
 /// The limit on what is kept of a response, which is far above the 4 MB of a full block.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// A rate limit lifts by itself, so even a node makes a call again this often. That takes under four seconds.
+const RETRIES_AT_A_RATE_LIMIT: u32 = 4;
 
 /// Every method that a node or a command needs. `docs/basalt.md` has the same list for `-rpcwhitelist`.
 pub(super) const METHODS: [&str; 15] = [
@@ -72,6 +75,8 @@ pub(super) struct Rpc {
     cookie: Option<PathBuf>,
     /// How often a call is made again when the server's queue is full.
     retries: u32,
+    /// The bytes of all answers so far. It wraps.
+    received: AtomicUsize,
     /// Whether the server forbade `waitfornewblock` when it was last checked.
     pub(super) forbids_waiting: AtomicBool,
 }
@@ -114,7 +119,14 @@ impl Rpc {
             }
             None => http,
         };
-        Ok(Self { http: http.build()?, url, cookie, retries, forbids_waiting: AtomicBool::default() })
+        Ok(Self {
+            http: http.build()?,
+            url,
+            cookie,
+            retries,
+            received: AtomicUsize::default(),
+            forbids_waiting: AtomicBool::default(),
+        })
     }
 
     /// The server's URL without its credentials, path or query, any of which may be a secret.
@@ -124,6 +136,36 @@ impl Rpc {
 
     pub(super) fn is_exposed(&self) -> bool {
         api::tls::is_exposed(&self.url)
+    }
+
+    /// Returns a function that counts the bytes which have arrived since this call.
+    pub(super) fn meter(&self) -> impl Fn() -> usize {
+        let before = self.received.load(Ordering::Relaxed);
+        move || self.received.load(Ordering::Relaxed).wrapping_sub(before)
+    }
+
+    /// Sends a request, and again while it is turned away for a full queue or a rate limit.
+    async fn send(
+        &self,
+        request: impl Fn() -> Result<RequestBuilder, Error>,
+        mut take: impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut take = |bytes: &[u8]| {
+            self.received.fetch_add(bytes.len(), Ordering::Relaxed);
+            take(bytes)
+        };
+        let mut retries = 0;
+        loop {
+            let pause = match fetch(request()?, &mut take).await {
+                Err(Error::Busy) if retries < self.retries => timeouts::BASALT_BUSY_RETRY,
+                Err(Error::RateLimited) if retries < self.retries.max(RETRIES_AT_A_RATE_LIMIT) => {
+                    timeouts::backed_off(timeouts::BASALT_RATE_LIMIT_RETRY, retries)
+                }
+                outcome => return outcome,
+            };
+            retries += 1;
+            tokio::time::sleep(pause).await;
+        }
     }
 
     fn with_cookie(&self, request: RequestBuilder) -> Result<RequestBuilder, Error> {
@@ -160,19 +202,11 @@ impl Rpc {
         let framed = |(id, (method, params))| RpcRequest { id, method, params };
         let calls: Vec<_> = calls.into_iter().enumerate().map(framed).collect();
         let mut body = Vec::new();
-        let mut take = |bytes: &[u8]| {
+        let take = |bytes: &[u8]| {
             keep(&mut body, bytes);
             check_length(body.len())
         };
-        let mut retries = 0..self.retries;
-        while let Err(error) =
-            fetch(self.with_cookie(self.http.post(self.url.clone()))?.json(&calls), &mut take).await
-        {
-            if !matches!(error, Error::Busy) || retries.next().is_none() {
-                return Err(error);
-            }
-            tokio::time::sleep(timeouts::BASALT_BUSY_RETRY).await;
-        }
+        self.send(|| Ok(self.with_cookie(self.http.post(self.url.clone()))?.json(&calls)), take).await?;
         let mut answers: Vec<Answer> = serde_json::from_slice(&body).map_err(Error::unexpected)?;
         answers.sort_by_key(|answer| answer.id);
         if !answers.iter().map(|answer| answer.id).eq(0..calls.len()) {
@@ -201,7 +235,7 @@ impl Rpc {
             length += bytes.len();
             check_length(length).and_then(|()| take(bytes))
         };
-        fetch(self.with_cookie(self.http.get(url))?, take).await
+        self.send(|| self.with_cookie(self.http.get(url.clone())), take).await
     }
 }
 

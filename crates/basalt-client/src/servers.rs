@@ -4,15 +4,14 @@
 //! moves to a server of another network, or to one that lacks the newest tip which it has been shown and has no longer chain either.
 
 mod asking;
+mod following;
 mod read_ahead;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Instant;
 
-use bitcoin::BlockHash;
-use books::basalt::{Failure, Fetched};
 use chain::{BasaltStart, Genesis, Params};
 use futures::future::join_all;
 use primitives::{BasaltHeight, FeeRate};
@@ -34,6 +33,9 @@ use super::settings::Settings;
 use super::{mempool, requirements};
 use crate::timeouts;
 
+/// A server that sends this much while a survey waits for it is not slow. The survey is only queued behind a download.
+const BYTES_OF_A_DOWNLOAD: usize = 64_000;
+
 pub(super) struct Servers {
     all: Vec<Server>,
     /// The place of the one in use.
@@ -47,8 +49,8 @@ pub(super) struct Servers {
     surveys: OnceCell<()>,
     /// The needs that no server met when they were last asked.
     unmet: Mutex<BTreeMap<Need, Unmet>>,
-    /// Whether no server gave the last block that was asked for.
-    is_out: AtomicBool,
+    /// How many times in a row no server has given the block that was asked for.
+    outages: AtomicU32,
     /// The place of the server that gave the last block.
     last_source: Mutex<usize>,
     pub(super) network: Network,
@@ -83,7 +85,7 @@ pub(super) struct Server {
     pub(super) rpc: Rpc,
     pub(super) peer: Option<Peer>,
     pub(super) health: Health,
-    /// When it last met the [requirements], unless a fetch has failed since.
+    /// When it last met the [requirements], unless a fetch has failed since for another cause than an overload.
     checked_at: Mutex<Option<Instant>>,
     /// When the books last refused one of its blocks.
     refused_at: Mutex<Option<Instant>>,
@@ -165,7 +167,7 @@ impl Servers {
             })
         };
         let all = urls.iter().enumerate().map(server).collect::<Result<_, Error>>()?;
-        let (chosen, newest, end, expected, surveys, unmet, is_out, last_source) = Default::default();
+        let (chosen, newest, end, expected, surveys, unmet, outages, last_source) = Default::default();
         Ok(Arc::new(Self {
             all,
             chosen,
@@ -174,7 +176,7 @@ impl Servers {
             expected,
             surveys,
             unmet,
-            is_out,
+            outages,
             last_source,
             network,
         }))
@@ -191,50 +193,6 @@ impl Servers {
         let others = self.all.iter().filter(|&it| !std::ptr::eq(it, self.in_use()));
         let standings = others.filter_map(|it| *lock(&it.standing));
         standings.filter(|it| it.tip.height.plus(1) >= expected).find_map(|it| it.estimate)
-    }
-
-    /// Fetches a block from the server in use. It fails only if no other can take over.
-    pub(super) async fn follow(self: &Arc<Self>, height: BasaltHeight, parent: Option<BlockHash>) -> Fetched {
-        self.surveys.get_or_init(|| self.begin_surveys()).await;
-        // A repaired server takes back a false branch, whose tip no other server may reach for long. That tip counts for as long as the
-        // node holds it, and so until the node asks for a block of the shorter chain, or for the one after its end.
-        if let Some(end) = lock(&self.end).take_if(|it| height <= it.height || parent == Some(it.hash)) {
-            *lock(&self.newest) = Some(end);
-        }
-        let (mut chosen, mut failure) = (self.chosen.subscribe(), None);
-        for _ in 0..self.all.len() {
-            let place = *chosen.borrow_and_update();
-            let server = &self.all[place];
-            let fetched = tokio::select! {
-                biased;
-                _ = chosen.changed() => continue,
-                fetched = server.fetch(self, height, parent) => fetched,
-            };
-            server.note(Need::Blocks, fetched.as_ref().err());
-            if let Ok((fetched, tip)) = fetched {
-                *lock(&self.last_source) = place;
-                let mut run = lock(&server.read_ahead);
-                *run = run.take().or_else(|| ReadAhead::start(self, place, height.plus(1), tip));
-                *lock(&self.end) = matches!(fetched, Fetched::NoneYet { .. }).then_some(tip);
-                if !server.is_distrusted() {
-                    let mut newest = lock(&self.newest);
-                    *newest = newest.filter(|it| it.height >= tip.height).or(Some(tip));
-                }
-                self.note_outage(false);
-                return fetched;
-            }
-            failure = and_also(failure, fetched.err().map(Failure::from));
-            self.survey().await;
-            if std::ptr::eq(server, self.in_use()) {
-                break;
-            }
-        }
-        self.note_outage(true);
-        // Of several servers, another may yet come up.
-        match &self.all[..] {
-            [only] if only.is_foreign() => Fetched::OtherChain,
-            _ => Fetched::Failed(failure.unwrap_or_else(Failure::outage)),
-        }
     }
 
     /// The books have refused the last block. Its server's claim to a longer chain no longer counts, and any other is preferred to it.
@@ -299,14 +257,17 @@ impl Servers {
     /// How the server in `place` stands. A slow one is judged by its last answer, and goes after all that keep up and do not keep failing.
     async fn standing(self: &Arc<Self>, place: usize) -> Option<Standing> {
         let (server, began) = (&self.all[place], Instant::now());
+        let received = server.rpc.meter();
         let too_slow = || Error::Unreachable("it is too slow".into());
         let examination = async {
             let (turn, servers) = (server.examining.clone().lock_owned().await, self.clone());
             // It outlasts the survey, or a slow server would never be found fit.
             let task = tokio::spawn(async move {
                 let (server, _turn) = (&servers.all[place], turn);
+                let received = server.rpc.meter();
                 let standing = server.examine(&servers.network).await;
-                let slow = (began.elapsed() >= timeouts::BASALT_SURVEY_REPLY).then(too_slow);
+                let is_late = began.elapsed() >= timeouts::BASALT_SURVEY_REPLY;
+                let slow = (is_late && received() < BYTES_OF_A_DOWNLOAD).then(too_slow);
                 match &standing {
                     Ok(_) => server.health.note(Need::Standby, slow),
                     Err(error) => server.note(Need::Standby, Some(error)),
@@ -316,11 +277,11 @@ impl Servers {
             task.await
         };
         let is_late = timeout(timeouts::BASALT_SURVEY_REPLY, examination).await.is_err();
-        let standing = *lock(&server.standing);
-        if is_late && standing.is_some() {
+        let (is_slow, standing) = (is_late && received() < BYTES_OF_A_DOWNLOAD, *lock(&server.standing));
+        if is_slow && standing.is_some() {
             server.health.note(Need::Standby, Some(too_slow()));
         }
-        standing.map(|it| Standing { is_slow: is_late, ..it })
+        standing.map(|it| Standing { is_slow, ..it })
     }
 }
 
@@ -365,38 +326,6 @@ impl Server {
         lock(&self.faults).get(&fault).is_some_and(|at| at.elapsed() < timeouts::BASALT_RETURN_AFTER)
     }
 
-    /// Fetches a block, if the server meets the [requirements].
-    ///
-    /// It must also be on this network's chain, or the books would take its blocks for a reorg of everything.
-    async fn fetch(
-        &self,
-        Servers { all, network, .. }: &Servers,
-        height: BasaltHeight,
-        parent: Option<BlockHash>,
-    ) -> Result<(Fetched, Tip), Error> {
-        let recent =
-            lock(&self.checked_at).take().filter(|at| at.elapsed() < timeouts::BASALT_CHECK_INTERVAL);
-        if recent.is_none() || self.is_foreign() {
-            self.health.note(Need::Settings, self.check(network).await?);
-            let chain = self.check_chain(network).await;
-            // If the only server has yet to reach genesis, the fetch says why.
-            if all.len() > 1 || self.is_foreign() {
-                chain?;
-            }
-        }
-        let run = lock(&self.read_ahead).take();
-        let fetched = if let Some(run) = run
-            && let Some((fetched, tip, rest)) = run.take(height).await
-        {
-            *lock(&self.read_ahead) = Some(rest);
-            (fetched, tip)
-        } else {
-            blocks::fetch(&self.rpc, self.peer.as_ref(), height, parent).await?
-        };
-        *lock(&self.checked_at) = recent.or(Some(Instant::now()));
-        Ok(fetched)
-    }
-
     async fn examine(&self, network: &Network) -> Result<Standing, Error> {
         let (flaw, chain, tip, estimate) = tokio::join!(
             self.check(network),
@@ -435,11 +364,6 @@ impl Server {
         let [tip] = self.rpc.calls([("getblockchaininfo", json!([]))]).await?;
         tip.parse()
     }
-}
-
-/// What two servers' failures come to. A block is gone only if both say so.
-fn and_also(first: Option<Failure>, second: Option<Failure>) -> Option<Failure> {
-    first.clone().filter(|it| *it != Failure::Gone).or(second).or(first)
 }
 
 fn lock<T>(value: &Mutex<T>) -> MutexGuard<'_, T> {

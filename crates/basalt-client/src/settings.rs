@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use primitives::{BasaltHeight, Key};
 use serde::{Deserialize, Serialize};
 
 /// The Basalt servers that this node's operator trusts. A list of cookie files or ports is in the order of the URLs, with `""` for none.
@@ -32,6 +33,24 @@ pub struct Settings {
     pub trust_link: PerServer<bool>,
     /// Each block must take 2 to the power of this many hashes. It serves a network whose genesis names no minimum, or a lower one.
     pub min_work_bits: Option<u8>,
+    /// The key that has signed Basalt's blocks since some height. It serves a network whose genesis names none.
+    pub signed_blocks: Option<SignedBlocks>,
+    /// Lets a process with signing keys run although it can check neither a signature nor real work in Basalt's blocks.
+    // It saves giving an older network's Basalt a block key. It is off because whoever answers for the servers could then invent deposits,
+    // and empty the vault. Turn it on only where nothing of value is held. See journal/bugs/older-networks-trusted-their-server.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trust_blocks: bool,
+}
+
+/// See [`Settings::signed_blocks`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedBlocks {
+    /// The key.
+    #[serde(with = "primitives::as_bech32")]
+    pub key: Key,
+    /// The height from which every block has its signature. That block vouches for all before it.
+    pub from: BasaltHeight,
 }
 
 /// A setting that each server has.
@@ -57,6 +76,8 @@ impl Settings {
             p2p,
             trust_link,
             min_work_bits: None,
+            signed_blocks: None,
+            trust_blocks: false,
         }
     }
 

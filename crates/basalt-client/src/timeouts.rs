@@ -28,8 +28,13 @@ pub(crate) const BASALT_FAILURE_LAPSES: Duration = Duration::from_secs(30);
 pub(crate) const BASALT_TIP_POLL: Duration = Duration::from_millis(100);
 /// How long `waitfornewblock` waits for a block before it answers.
 pub(crate) const BASALT_LONG_POLL: Duration = Duration::from_millis(500);
-/// The wait before a server is called again whose work queue was full.
+/// The wait before a call is made again that a full work queue has turned away.
 pub(crate) const BASALT_BUSY_RETRY: Duration = Duration::from_millis(250);
+/// The same for a rate limit. Each further wait is twice as long, up to the second of these.
+pub(crate) const BASALT_RATE_LIMIT_RETRY: [Duration; 2] =
+    [Duration::from_millis(250), Duration::from_secs(2)];
+/// The same for a need that no server has met twice in a row.
+pub(crate) const BASALT_FAILURE_RETRY: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 /// How often a node checks its server's version and settings, if no failure has made it do so.
 pub(crate) const BASALT_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -41,6 +46,11 @@ pub(crate) const BASALT_SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const BASALT_SURVEY_REPLY: Duration = Duration::from_secs(2);
 /// A node goes back to a server once that has not failed for this long.
 pub(crate) const BASALT_RETURN_AFTER: Duration = Duration::from_secs(10);
+
+/// A wait of one of those two kinds, after so many `earlier` ones.
+pub(crate) fn backed_off([first, longest]: [Duration; 2], earlier: u32) -> Duration {
+    first.saturating_mul(2u32.saturating_pow(earlier)).min(longest)
+}
 
 // Basalt's peer-to-peer port.
 

@@ -20,6 +20,11 @@ pub struct Proof {
 }
 
 impl Proof {
+    /// Whether it takes more to make up a block than a server has.
+    pub fn stops_forgers(&self) -> bool {
+        self.block_key.is_some() || self.min_work_bits >= REAL_WORK_BITS
+    }
+
     /// Checks all that a block shows by itself: that it has its work, and that it is signed.
     pub fn check(&self, header: &Header, signature: Option<&BlockSignature>) -> Result<(), Fault> {
         self.check_work(header)?;

@@ -60,7 +60,7 @@ impl Ahead {
     }
 
     fn skip(&mut self, store: &dyn Store) {
-        self.rescan.skip(|height| filters::get(store, height));
+        self.rescan.read_stored(store);
         if self.wanted().is_none() {
             self.claims = self.rescan.claims();
         }

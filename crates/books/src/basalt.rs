@@ -45,6 +45,8 @@ pub enum Request {
     Outputs(Vec<OutPoint>),
     /// A block that may hold a payment to a deposit address, or its spend (`getblock`).
     OldBlock(bitcoin::BlockHash),
+    /// A block that a pruning node copies before its server deletes it (`getblock`).
+    BlockToKeep(bitcoin::BlockHash),
     /// The witnesses of the block at this height on the best chain (`getblockhash`, `getblock`, `getrawtransaction`).
     Witnesses(BasaltHeight),
     /// A block that a reorg has undone (`getblock`).
@@ -71,6 +73,8 @@ pub enum Reply {
     },
     /// The block, unless it is gone or unavailable.
     OldBlock(Answer<Arc<BasaltBlock>>),
+    /// The same.
+    BlockToKeep(Answer<Arc<BasaltBlock>>),
     /// The same.
     Witnesses(Answer<Witnesses>),
     /// The same.

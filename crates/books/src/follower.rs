@@ -7,6 +7,7 @@ mod doubt;
 mod headers;
 mod in_step;
 mod inquiry;
+mod keeping;
 mod old_coinbases;
 mod pruning;
 mod snapshots;
@@ -24,6 +25,7 @@ use vault::Vault;
 
 use self::doubt::Doubt;
 use self::inquiry::Inquiry;
+use self::keeping::Keeping;
 use self::old_coinbases::OldCoinbases;
 use self::pruning::Checkpoints;
 pub use self::snapshots::{DigestedBooks, Draft, Logs, NoDraft, load_snapshot};
@@ -38,7 +40,7 @@ use super::rescan::{Reorganized, Rescan};
 use super::settlement::Settlement;
 use super::stored::StoredBooks;
 use super::undone::UndonePayouts;
-use crate::basalt::{BasaltBlock, Fetched, Request};
+use crate::basalt::{BasaltBlock, Failure, Fetched, Request};
 use crate::checked::CheckedBlock;
 use crate::timeouts;
 
@@ -90,9 +92,12 @@ pub struct Follower {
     books: Option<Books>,
     stored: StoredBooks,
     checkpoints: Checkpoints,
+    keeping: Keeping,
     /// The books' block at the last [`has_moved`](Self::has_moved).
     noticed_at: Option<bitcoin::BlockHash>,
     proof: Proof,
+    /// The first block that the proof's key has signed. Those below it count only once the books hold it.
+    signed_from: BasaltHeight,
     inquiry: Option<Inquiry>,
     /// The tip of the last shorter branch that was found to have no more work.
     weighed: Option<bitcoin::BlockHash>,
@@ -158,6 +163,8 @@ impl Follower {
             weighed: None,
             work_to_match: headers::work_to_match(&*store, books.as_ref()),
             checkpoints: Checkpoints::open(&*store),
+            keeping: Keeping::open(&*store),
+            signed_from: BasaltHeight::ZERO,
             refusal: None,
             was_refused: false,
             genesis,
@@ -198,7 +205,8 @@ impl Follower {
     /// Funds are lost if a node answers from a tip of the past, since it would send depositors to an address whose keys may be gone.
     pub fn current(&self, now: Millis) -> Option<&Books> {
         let is_current = |books: &&Books| {
-            books.height() >= self.reached && self.is_no_loser(books.height(), books.block())
+            books.height() >= self.reached.max(self.signed_from)
+                && self.is_no_loser(books.height(), books.block())
         };
         self.at_servers_tip(now).filter(|_| self.work_to_match.is_none()).filter(is_current)
     }
@@ -278,10 +286,26 @@ impl Follower {
             self.read_ahead(height, fetched, now);
             return Ok(());
         }
+        self.handle_wanted_block(fetched, asked_at, Now { steady: now, wall })
+    }
+
+    /// Takes the books' next block, or the one that their rescan or their inquiry wants.
+    fn handle_wanted_block(
+        &mut self,
+        fetched: Fetched,
+        asked_at: Millis,
+        Now { steady: now, wall }: Now,
+    ) -> Result<(), Alarm> {
         let was_fresh = std::mem::take(&mut self.fresh);
+        if let Fetched::Failed(Failure::Unavailable(_)) = fetched {
+            // A rescan or an inquiry goes on where it was, or a long one would never end at a server that fails now and then.
+            self.doubt = None;
+            self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
+            return Ok(());
+        }
         let (waiting, inquiry) = (self.waiting.take(), self.inquiry.take());
         let is_rescanning = waiting.is_some();
-        let doubt = self.doubt.take().unwrap_or(Doubt::new(now));
+        let doubt = self.doubt.take();
         // Books that have reached the winner defend it by its work.
         let has_won = self.books().is_some_and(|books| self.is_no_loser(books.height(), books.block()));
         let at_tip = match fetched {
@@ -321,7 +345,7 @@ impl Follower {
                 {
                     self.weigh_shorter(height, tip, wall);
                 }
-                self.doubt = if self.is_unreachable { None } else { Some(doubt) };
+                self.doubt = Doubt::after(doubt, &fetched, now);
                 self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
                 false
             }
@@ -405,7 +429,7 @@ impl Follower {
                 Waiting { rescan: books.rescan_for(&self.genesis, &block), block, tip }
             }
         };
-        next.rescan.skip(|height| filters::get(&*self.store, height));
+        next.rescan.read_stored(&*self.store);
         if next.rescan.wanted().is_some() {
             self.waiting = Some(next);
             return Ok(());
@@ -442,6 +466,7 @@ impl Follower {
             PAYOUTS.put(store, &payout.first.0, payout);
         }
         self.stored.connected(books);
+        self.keep_connected(tip.height(), block, rescan);
         self.take_checkpoint();
         self.keep_header(tip);
         self.note_time(block);
@@ -499,17 +524,22 @@ impl Follower {
         UndonePayouts { number: UndonePayouts::count(store), txid, first, end, was_buried }.save(store);
     }
 
-    /// Forgets the books' branch, and reads the server's from the vault's first block, even if it is shorter.
+    /// Forgets the books' branch, and reads the server's, even if it is shorter. It begins at the oldest checkpoint if the server has
+    /// got that far, since a pruned one lacks the vault's first block.
     ///
     /// Funds are lost if signers do so while the longer branch may be the true one, since they would pay from a vault that is short.
     pub fn start_over(&mut self) {
         let lost = self.books().map(Books::baton).copied();
-        (self.books, self.noticed_at, self.doubt, self.inquiry) = (None, None, None, None);
-        self.drop_checkpoints(BasaltHeight::ZERO);
+        let servers_tip = self.doubt.take().map(|it| it.servers_tip);
+        let kept = self.checkpoints.oldest().filter(|&oldest| Some(oldest) <= servers_tip);
+        (self.books, self.noticed_at, self.inquiry) = (None, None, None);
+        self.counts.get_mut().clear();
+        self.drop_checkpoints(kept.map_or(BasaltHeight::ZERO, |it| it.plus(1)));
         self.note_undone(lost);
+        self.books = self.newest_checkpoint();
         // The answer to a request that is out would be taken for the first block.
         debug_assert!(self.asked_at.is_none());
-        self.stored.replace(None);
+        self.stored.replace(self.books.as_ref());
         self.set_winner(None);
         self.set_work_to_match(None);
     }
@@ -620,7 +650,9 @@ fn note_replaced(store: &dyn store::Store, books: &Books, mined: &[PayoutRecord]
 
 impl Peg for Follower {
     fn buried(&self) -> Option<BasaltHeight> {
-        let buried = self.books()?.height().0.saturating_sub(BURIED_DEPTH - 1);
+        // Funds are lost if a deposit counts before a signed block vouches for it.
+        let books = self.books().filter(|books| books.height() >= self.signed_from)?;
+        let buried = books.height().0.saturating_sub(BURIED_DEPTH - 1);
         Some(BasaltHeight(buried).max(self.genesis.basalt.height))
     }
 

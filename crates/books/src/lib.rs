@@ -17,6 +17,7 @@ pub mod checked;
 mod coinbases;
 pub mod coins;
 pub mod commitment;
+mod copies;
 mod dust;
 mod failure;
 pub mod fetches;

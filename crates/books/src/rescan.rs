@@ -6,15 +6,16 @@
 //! follows from the handover's commitment, so the result still depends on Basalt's chain alone.
 //!
 //! Nobody signs during a rescan, so it must be quick, however late the handover is. It fetches only the blocks whose
-//! filter shows a payment to a new address or a spend from one. As a rule there is none.
+//! filter shows a payment to a new address or a spend from one. As a rule there is none. A pruning node may have its own [copy](crate::copies) of one.
 
 use bitcoin::{BlockHash, Txid};
 use chain::{Genesis, Rules};
 use primitives::{BasaltHeight, Sats};
+use store::Store;
 use vault::Vault;
 
 use super::coins::{Address, Claim, Coins};
-use super::filters::Filter;
+use super::filters::{self, Filter};
 use super::flow::{self, Addresses};
 use crate::basalt::BasaltBlock;
 
@@ -69,8 +70,19 @@ impl Rescan {
         self.coins.special().values().flat_map(|coin| coin.claims.iter().copied()).collect()
     }
 
+    /// Goes on as far as it can without a server.
+    pub(crate) fn read_stored(&mut self, store: &dyn Store) {
+        loop {
+            self.skip(|height| filters::get(store, height));
+            let copy = self.wanted().and_then(|height| crate::copies::get(store, height));
+            if copy.is_none_or(|block| self.read(&block).is_err()) {
+                return;
+            }
+        }
+    }
+
     /// Passes over the blocks that cannot matter. `filter_at` gives the filters of the books' own branch.
-    pub(crate) fn skip(&mut self, filter_at: impl Fn(BasaltHeight) -> Option<Filter>) {
+    fn skip(&mut self, filter_at: impl Fn(BasaltHeight) -> Option<Filter>) {
         let coins = self.coins.sorted();
         while let Some(filter) = self.wanted().and_then(&filter_at)
             && self.continues_with(filter.parent, filter.block)

@@ -5,7 +5,9 @@ use primitives::Millis;
 /// For how long an answer from Basalt shows that we follow it.
 pub(crate) const BASALT_FRESH_FOR: Millis = Millis(5_000);
 pub const BLOCK_RETRY_AFTER: Millis = Millis(200);
-/// The same after a second block in a row has broken the rules for headers.
+/// A block that every server lacks is asked for again only in case the operator has changed a server.
+pub(crate) const GONE_BLOCK_RETRY_AFTER: Millis = Millis(10_000);
+/// The wait after a second block in a row has broken the rules for headers.
 pub(crate) const REFUSED_BLOCK_RETRY_AFTER: Millis = Millis(1_000);
 /// Keeps peers whose claims of a burial are false from loading the server.
 pub(crate) const NEXT_BURIAL_AFTER: Millis = Millis(500);

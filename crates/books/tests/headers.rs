@@ -4,14 +4,15 @@
 
 use std::sync::Arc;
 
-use basalt_headers::Fault;
+use basalt_headers::{BlockSignature, Fault};
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, BlockHash, CompactTarget, OutPoint, ScriptBuf, TxOut, Txid};
-use books::basalt::{BasaltBlock, BasaltTx, Fetched, Request};
+use books::basalt::{BasaltBlock, BasaltTx, Failure, Fetched, Request};
 use books::follower::Follower;
+use chain::Peg;
 use chain::testing::Setup;
 use chain::{BasaltStart, Genesis};
-use primitives::{BasaltHeight, Digest, Millis, Now};
+use primitives::{BasaltHeight, Digest, Millis, Now, SecretKey};
 use store::{MemoryStore, Store};
 
 /// The vault begins a few blocks before a retarget.
@@ -75,6 +76,16 @@ impl Server {
         Self { blocks: self.blocks[..=height as usize].to_vec(), ..*self }
     }
 
+    /// With a signature by `key` in each block from height `from`.
+    fn signed(mut self, key: &SecretKey, from: u32) -> Self {
+        let mut block = bitcoin::constants::genesis_block(bitcoin::Network::Regtest);
+        let signature = basalt_headers::sign(key, &block.header, &block.txdata[0], &[]);
+        block.txdata[0].output.extend(signature);
+        let signature = BlockSignature::find(&block.header, &block.txdata[0], std::iter::empty());
+        self.blocks[from as usize..].iter_mut().for_each(|it| Arc::make_mut(it).signature = signature);
+        self
+    }
+
     fn height(&self) -> u32 {
         self.blocks.len() as u32 - 1
     }
@@ -126,12 +137,18 @@ impl Node {
         };
         let (tip, tip_hash) = (BasaltHeight(server.height()), server.tip().hash);
         let fetched = match server.blocks.get(height.0 as usize) {
-            Some(_) if height.0 < server.pruned_below => Fetched::Failed(books::basalt::Failure::Gone),
+            Some(_) if height.0 < server.pruned_below => Fetched::Failed(Failure::Gone),
             Some(block) => Fetched::Block { block: block.clone(), tip, tip_hash },
             None => Fetched::NoneYet { tip: tip_hash, height: tip },
         };
         self.follower.handle_block(fetched, self.now).unwrap();
         self.follower.books().map(|it| it.block())
+    }
+
+    fn ask_in_vain(&mut self) {
+        self.now.steady += Millis(1_000);
+        self.follower.ask(self.now.steady).unwrap();
+        self.follower.handle_block(Fetched::Failed(Failure::outage()), self.now).unwrap();
     }
 
     /// Whether it comes to the tip of `server`, given enough calls to read a retarget period twice over.
@@ -316,4 +333,63 @@ fn a_store_without_headers_needs_an_unpruned_server_once_and_keeps_its_books_unt
     let mut server = honest(START + 20);
     server.pruned_below = START - 288;
     assert!(node.follows(&server));
+}
+
+#[test]
+fn a_reorg_is_followed_although_every_second_call_fails() {
+    let own = honest(START + 8);
+    let (mut node, winner) = (Node::at_the_tip_of(&own), own.cut(START + 3).grown(START + 9, 601));
+
+    assert!((0..100).any(|_| {
+        node.ask_in_vain();
+        node.ask(&winner) == Some(winner.tip().hash)
+    }));
+}
+
+#[test]
+fn an_older_network_takes_no_unsigned_block_from_the_height_that_its_settings_name() {
+    let key = chain::testing::device(0);
+    let own = honest(START + 8).signed(&key, START + 5);
+    let mut node = Node::at_the_tip_of(&own.cut(START));
+    node.follower.require_signatures(key.key(), BasaltHeight(START + 5));
+
+    // A false server can end its chain just before that height.
+    let forged = own.cut(START).grown(START + 4, 601);
+    assert!(!node.follows(&forged));
+    assert_eq!(node.follower.buried(), None);
+    assert_eq!(node.refuses(&forged.grown(START + 20, 601)), Some(Fault::Unsigned));
+
+    assert!(node.follows(&own) && node.follower.buried().is_some());
+    for fork in [START + 2, START + 6, START + 8] {
+        assert_eq!(node.refuses(&own.cut(fork).grown(START + 20, 602)), Some(Fault::Unsigned));
+    }
+    assert!(node.follows(&own.cut(START + 2).grown(START + 20, 602).signed(&key, START + 5)));
+}
+
+#[test]
+fn a_pruning_node_that_leaves_a_branch_needs_no_block_below_its_checkpoints() {
+    let mut server = honest(START + 40);
+    let mut node = Node::at_the_tip_of(&server.cut(START + 10));
+    node.follower.keep_checkpoints(21);
+    assert!(node.follows(&server.clone().grown(START + 42, 601)));
+    server.pruned_below = START + 10;
+    node.ask(&server);
+
+    node.follower.start_over();
+
+    assert!(node.follows(&server));
+}
+
+#[test]
+fn an_old_reorg_is_forgotten_by_a_node_that_has_gone_back_to_a_release_without_headers() {
+    let own = honest(START + 4);
+    let (mut node, winner) = (Node::at_the_tip_of(&own), own.cut(START + 2).grown(START + 6, 601));
+    (0..5).for_each(|_| _ = node.ask(&winner));
+    let row = node.store.scan("books/work_to_match", &[], 1).pop().unwrap();
+    assert!(node.follows(&winner));
+    assert_eq!(node.store.scan("books/work_to_match", &[], 1), []);
+
+    // Release 0.4.0 left the row in place.
+    node.store.put("books/work_to_match", row.0, Some(row.1));
+    assert!(node.without_headers().follows(&winner));
 }

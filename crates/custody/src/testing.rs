@@ -105,6 +105,9 @@ impl ScriptedBasalt {
             Request::OldBlock(hash) => Reply::OldBlock(
                 self.blocks.iter().find(|it| it.hash == *hash).cloned().ok_or(books::basalt::Failure::Gone),
             ),
+            Request::BlockToKeep(hash) => Reply::BlockToKeep(
+                self.blocks.iter().find(|it| it.hash == *hash).cloned().ok_or(books::basalt::Failure::Gone),
+            ),
             // Its transactions have none.
             Request::Witnesses(_) | Request::StaleBlock(_) | Request::ConnectedBlock(_) => return None,
             Request::Broadcast(tx) => Reply::Broadcast { txid: tx.compute_txid(), outcome: Ok(()) },

@@ -44,7 +44,7 @@ pub enum Condition {
     FullMempool,
     /// It accepts nobody's password.
     WrongPassword,
-    /// It has deleted the blocks below this height.
+    /// It has deleted the blocks below this height, and has no transaction index.
     PrunedBelow(u32),
     /// It was built from a UTXO snapshot, and has yet to download the blocks below this height.
     MissingBelow(u32),

@@ -1,7 +1,7 @@
 //! The one way in which a node asks Basalt for anything but its next block, so that no failure goes unnoticed.
 //!
 //! A server's failure is logged, counts against it in the next survey, and sends the call on to the other servers. The status shows a
-//! need that none of them meets.
+//! need that none of them meets, and the calls for it slow down. What a client or a peer can cause counts against no server.
 
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -37,6 +37,12 @@ impl Servers {
         need: Need,
         call: impl Fn(&'a Server) -> F,
     ) -> Result<T, Error> {
+        // A coordinator paces its own broadcasts, and several may be under way.
+        let failures = lock(&self.unmet)
+            .get(&need)
+            .filter(|it| need != Need::Broadcasts && !it.has_lapsed())
+            .map(|it| it.calls);
+        back_off(failures.unwrap_or(0)).await;
         let in_use = self.in_use();
         let mut outcome = if in_use.is_foreign() { Err(Error::OtherChain) } else { call(in_use).await };
         in_use.note_outcome(need, outcome.as_ref().err());
@@ -59,7 +65,7 @@ impl Servers {
             return false;
         }
         let newest = *lock(&self.newest);
-        matches!(need, Need::OldBlocks | Need::StaleBlocks | Need::Burials | Need::Broadcasts)
+        matches!(need, Need::OldBlocks | Need::Copies | Need::StaleBlocks | Need::Burials | Need::Broadcasts)
             || server.tip().await.is_ok_and(|tip| newest.is_none_or(|it| tip.has_reached(it)))
     }
 
@@ -77,7 +83,9 @@ impl Servers {
 
     /// An outage explains what has failed during it.
     pub(super) fn note_outage(&self, is_out: bool) {
-        if self.is_out.swap(is_out, Ordering::Relaxed) && !is_out {
+        if is_out {
+            self.outages.fetch_add(1, Ordering::Relaxed);
+        } else if self.outages.swap(0, Ordering::Relaxed) > 0 {
             lock(&self.unmet).clear();
         }
     }
@@ -105,7 +113,19 @@ impl Server {
     }
 }
 
-/// A sound server may never have seen a stale block, and a peer can name any block in a burial.
+/// A sound server may never have seen a stale block, and may have pruned one that a node would like to keep. A peer can name any
+/// block in a burial, and a client can ask anything.
 fn is_fault(need: Need, error: &Error) -> bool {
-    !(matches!(need, Need::StaleBlocks | Need::Burials) && error.lacks_block())
+    match need {
+        Need::Questions => false,
+        Need::StaleBlocks | Need::Burials | Need::Copies => !error.lacks_block(),
+        _ => true,
+    }
+}
+
+/// Waits before the next call for something that has failed so many times in a row.
+pub(super) async fn back_off(failures: u32) {
+    if let Some(earlier) = failures.checked_sub(2) {
+        tokio::time::sleep(timeouts::backed_off(timeouts::BASALT_FAILURE_RETRY, earlier)).await;
+    }
 }

@@ -3,10 +3,11 @@
 use std::sync::{Arc, Weak};
 
 use books::basalt::Fetched;
+use futures::FutureExt;
+use futures::future::RemoteHandle;
 use primitives::BasaltHeight;
 use serde_json::json;
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 
 use super::Servers;
 use crate::blocks::{self, Tip};
@@ -17,8 +18,9 @@ const LEAST_DEPTH: u32 = 100;
 /// The hashes of a run are asked for at once.
 const RUN_BLOCKS: u32 = 128;
 
-/// Each block has a task of its own, so that the round trips overlap and several threads decode.
-type Download = JoinHandle<Option<Fetched>>;
+/// Each block has a task of its own, so that the round trips overlap and several threads decode. Dropping this ends the task, and frees
+/// the link for the blocks that are still wanted.
+type Download = RemoteHandle<Option<Fetched>>;
 
 /// A run of blocks. Its task ends when this is dropped, as it is at the first failure.
 pub(super) struct ReadAhead {
@@ -39,7 +41,7 @@ impl ReadAhead {
 
     /// The block at `height`, if that is the run's next, and the rest of the run.
     pub(super) async fn take(mut self, height: BasaltHeight) -> Option<(Fetched, Tip, Self)> {
-        let fetched = if self.next == height { self.blocks.recv().await?.await.ok()?? } else { return None };
+        let fetched = if self.next == height { self.blocks.recv().await?.await? } else { return None };
         Some((fetched, self.tip, Self { next: height.plus(1), ..self }))
     }
 }
@@ -57,11 +59,14 @@ async fn fetch(
     for hash in hashes {
         let (room, servers) = (sender.reserve().await.ok()?, servers.upgrade()?);
         let hash = hash.parse().ok()?;
-        room.send(tokio::spawn(async move {
+        let download = async move {
             let server = &servers.all[place];
             let block = blocks::download(&server.rpc, server.peer.as_ref(), hash).await.ok()?;
             Some(Fetched::Block { block: block.into(), tip: tip.height, tip_hash: tip.hash })
-        }));
+        };
+        let (task, download) = download.remote_handle();
+        tokio::spawn(task);
+        room.send(download);
     }
     Some(())
 }

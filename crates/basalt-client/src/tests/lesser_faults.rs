@@ -27,7 +27,7 @@ async fn serves(client: &Client, coins: [OutPoint; 3], hash: BlockHash) -> [bool
     let ask = async |request| match client.serve(request).await {
         Reply::Mempool(snapshot) => snapshot.is_ok(),
         Reply::Outputs { unspent, failed } => unspent.len() == 1 && failed.is_empty(),
-        Reply::OldBlock(block) => block.is_ok(),
+        Reply::OldBlock(block) | Reply::BlockToKeep(block) => block.is_ok(),
         Reply::Witnesses(witnesses) => witnesses.is_ok(),
         Reply::StaleBlock(block) | Reply::ConnectedBlock(block) => block.is_ok(),
         Reply::Broadcast { outcome, .. } => outcome.is_ok(),
@@ -267,8 +267,21 @@ async fn two_calls_that_fail_far_apart_are_no_lasting_failure() {
     let directory = tempfile::tempdir().unwrap();
     let (controls, client, coins) = start(&directory).await;
     controls.play(without("gettxout")).await.unwrap();
-    client.unspent(&coins).await.unwrap_err();
+    client.serve(Request::Outputs(coins.into())).await;
     tokio::time::sleep(crate::timeouts::BASALT_FAILURE_COUNTS).await;
-    client.unspent(&coins).await.unwrap_err();
+    client.serve(Request::Outputs(coins.into())).await;
+    assert!(client.trouble(Need::Lookups).is_some());
+    assert_eq!(client.lasting_failure(), None);
+}
+
+#[tokio::test]
+async fn a_clients_questions_never_make_the_node_unready() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, client, coins) = start(&directory).await;
+    controls.play(without("gettxout")).await.unwrap();
+    for _ in 0..7 {
+        client.unspent(&coins).await.unwrap_err();
+        tokio::time::sleep(crate::timeouts::BASALT_FAILURE_COUNTS / 5).await;
+    }
     assert_eq!(client.lasting_failure(), None);
 }

@@ -18,6 +18,7 @@ mod forgeries;
 #[cfg(target_os = "linux")]
 mod impostors;
 mod lesser_faults;
+mod narrow_links;
 mod no_index;
 mod peer_port;
 mod reclaims;

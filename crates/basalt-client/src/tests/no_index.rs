@@ -56,3 +56,17 @@ async fn so_is_its_last_output_after_all_the_others_are_spent() {
 
     assert!(outputs.contains(&(OutPoint::new(txid, 299), output(COIN))));
 }
+
+#[tokio::test]
+async fn a_pruned_server_gives_the_unspent_outputs_of_an_old_transaction() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, client, [spent, unspent @ ..]) = start(&directory).await;
+    broadcast(&client, &spend(spent, COIN - FEE)).await.unwrap();
+    controls.mine(2).await.unwrap();
+    controls.play(basalt::control::Condition::PrunedBelow(3)).await.unwrap();
+
+    let outputs = client.outputs(spent.txid, None).await.unwrap();
+
+    assert_eq!(Vec::from_iter(outputs.iter().filter(|it| it.1 == output(COIN)).map(|it| it.0)), unspent);
+    assert!(matches!(fetch(&client, 2, None).await, Fetched::Failed(Failure::Gone)));
+}

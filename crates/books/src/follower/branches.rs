@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use basalt_headers::{Proof, Refusal, Tip};
 use bitcoin::{BlockHash, Work};
-use primitives::{BasaltHeight, Millis};
+use primitives::{BasaltHeight, Key, Millis};
 
 use super::inquiry::{Branch, Inquiry, Outcome, Standard};
 use super::{Follower, Winner, headers};
@@ -22,6 +22,13 @@ impl Follower {
         self.proof.min_work_bits = self.proof.min_work_bits.max(bits);
     }
 
+    /// From now on the blocks from height `from` must be signed by `key`, unless genesis names a key.
+    pub fn require_signatures(&mut self, key: Key, from: BasaltHeight) {
+        if self.proof.block_key.is_none() {
+            (self.proof.block_key, self.signed_from) = (Some(key), from);
+        }
+    }
+
     /// Why the server's newest blocks are not followed, if they break the rules for headers.
     pub fn refusal(&self) -> Option<Refusal> {
         self.refusal
@@ -29,7 +36,14 @@ impl Follower {
 
     fn standard(&self, now: Millis) -> Option<Standard<'_>> {
         let (store, books) = (&*self.store, self.books.as_ref()?);
-        Some(Standard { store, books, start: self.genesis.basalt, proof: &self.proof, now })
+        Some(Standard {
+            store,
+            books,
+            start: self.genesis.basalt,
+            proof: &self.proof,
+            signed_from: self.signed_from,
+            now,
+        })
     }
 
     /// Keeps the header of the vault's first block. If its check needs earlier ones, the first inquiry fetches them.
@@ -49,7 +63,9 @@ impl Follower {
     /// Keeps the header of the block that the books have just connected.
     pub(super) fn keep_header(&mut self, tip: &Tip) {
         headers::put(&*self.store, tip);
-        self.work_to_match.take_if(|work| *work <= tip.work());
+        if self.work_to_match.is_some_and(|work| work <= tip.work()) {
+            self.set_work_to_match(None);
+        }
     }
 
     pub(super) fn set_work_to_match(&mut self, work: Option<Work>) {
@@ -84,7 +100,7 @@ impl Follower {
         if let Some(parent) =
             standard.header(height, own).filter(|_| inquiry.is_none() && block.parent == own)
         {
-            return CheckedBlock::new(block, &parent, &self.proof, now).map(Some);
+            return CheckedBlock::new(block, &parent, &standard.proof_at(height.plus(1)), now).map(Some);
         }
         match inquiry.unwrap_or(Inquiry::from(height.plus(1))).read(&block, servers_tip, &standard)? {
             Outcome::Open(inquiry) => {

@@ -3,18 +3,27 @@
 use primitives::{BasaltHeight, Millis};
 
 use super::{Books, Follower};
+use crate::basalt::Fetched;
 use crate::timeouts;
 
 /// It lasts while every answer shows a server that has not passed the books' branch.
 #[derive(Clone, Copy)]
 pub(super) struct Doubt {
     since: Millis,
+    pub(super) servers_tip: BasaltHeight,
     are_devices_lower: bool,
 }
 
 impl Doubt {
-    pub(super) fn new(now: Millis) -> Self {
-        Self { since: now, are_devices_lower: false }
+    /// What becomes of an `earlier` doubt after an answer that has not moved the books.
+    pub(super) fn after(earlier: Option<Self>, fetched: &Fetched, now: Millis) -> Option<Self> {
+        let (&Fetched::Block { tip: servers_tip, .. } | &Fetched::NoneYet { height: servers_tip, .. }) =
+            fetched
+        else {
+            return None;
+        };
+        let (since, are_devices_lower) = earlier.map_or((now, false), |it| (it.since, it.are_devices_lower));
+        Some(Self { since, servers_tip, are_devices_lower })
     }
 }
 

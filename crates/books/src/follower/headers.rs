@@ -22,9 +22,12 @@ pub(super) fn put(store: &dyn Store, tip: &Tip) {
     HEADERS.put(store, &tip.height().0.into(), tip);
 }
 
-/// `None` if `books` have matched it.
+/// `None` if `books` have matched it. Release 0.4.0 kept the row after that, and 0.3.0 connects blocks without a header to compare it with.
 pub(super) fn work_to_match(store: &dyn Store, books: Option<&Books>) -> Option<Work> {
-    let own = books.and_then(|it| get(store, it.height(), it.block())).map(|tip| tip.work());
+    let own = match books {
+        Some(books) => Some(get(store, books.height(), books.block())?.work()),
+        None => None,
+    };
     WORK_TO_MATCH.get(store, &()).map(Work::from_le_bytes).filter(|&work| Some(work) > own)
 }
 

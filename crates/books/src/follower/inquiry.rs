@@ -24,6 +24,8 @@ pub(super) struct Standard<'a> {
     pub(super) books: &'a Books,
     pub(super) start: BasaltStart,
     pub(super) proof: &'a Proof,
+    /// The first block that needs the signature which the proof asks for.
+    pub(super) signed_from: BasaltHeight,
     /// The Unix time.
     pub(super) now: Millis,
 }
@@ -96,7 +98,7 @@ impl Inquiry {
             let fault = if height <= standard.start.height {
                 Err(Fault::OtherNetwork)
             } else {
-                standard.proof.check(&header, block.signature.as_ref())
+                standard.proof_at(height).check(&header, block.signature.as_ref())
             };
             fault.map_err(|fault| Refusal { height, fault })?;
         }
@@ -165,6 +167,11 @@ impl Branch {
 }
 
 impl Standard<'_> {
+    /// What the block at `height` must prove.
+    pub(super) fn proof_at(&self, height: BasaltHeight) -> Proof {
+        Proof { block_key: self.proof.block_key.filter(|_| height >= self.signed_from), ..*self.proof }
+    }
+
     /// The checked header of one of the books' blocks.
     pub(super) fn header(&self, height: BasaltHeight, hash: BlockHash) -> Option<Tip> {
         headers::get(self.store, height, hash).filter(|_| height <= self.books.height())

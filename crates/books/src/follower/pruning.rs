@@ -29,6 +29,16 @@ impl Checkpoints {
         let heights = keys.filter_map(|key| Some(u32::from_be_bytes(*key.last_chunk()?)));
         Self { depth: None, heights: heights.collect() }
     }
+
+    /// `None` unless the node prunes.
+    pub(super) fn depth(&self) -> Option<u32> {
+        self.depth
+    }
+
+    /// The same. A node that has ceased to prune still has its checkpoints, but they fall ever further behind.
+    pub(super) fn oldest(&self) -> Option<BasaltHeight> {
+        self.depth.and(self.heights.first().copied().map(BasaltHeight))
+    }
 }
 
 impl Follower {

@@ -28,6 +28,11 @@ pub struct Horizon {
 }
 
 impl Chain {
+    /// The set that was elected after so many others, if its election is sealed. It need not have taken office.
+    pub fn elected_after(&self, place: usize) -> Option<&vault::SignerSet> {
+        self.sealed_state.elections.get(place)
+    }
+
     /// From now on the node fetches no old block, and says so for good.
     pub fn allow_pruning(&mut self) {
         self.prunes = true;

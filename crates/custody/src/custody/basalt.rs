@@ -6,7 +6,7 @@ use books::ledger::Books;
 use chain::Chain;
 use policy::tx::forward::ForwardFees;
 use policy::view::places;
-use primitives::{BasaltHeight, FeeRate, Millis, Now};
+use primitives::{BasaltHeight, FeeRate, Key, Millis, Now};
 use store::Table;
 
 use super::Custody;
@@ -29,6 +29,11 @@ impl Custody {
     /// From now on each Basalt block must take 2 to the power of so many hashes, unless genesis asks for more.
     pub fn require_basalt_work(&mut self, bits: u8) {
         self.follower.require_work(bits);
+    }
+
+    /// From now on Basalt's blocks from height `from` must be signed by `key`, unless genesis names a key.
+    pub fn require_basalt_signatures(&mut self, key: Key, from: BasaltHeight) {
+        self.follower.require_signatures(key, from);
     }
 }
 

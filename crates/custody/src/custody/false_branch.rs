@@ -1,4 +1,5 @@
-//! Leaving a longer branch that only a faulty Basalt server has shown.
+//! Leaving a longer branch that only a faulty Basalt server has shown, on a network whose blocks anyone can forge. Where blocks take a key
+//! or real work, such a branch was really mined, so the node waits until another has more work.
 //!
 //! After the repair the server shows the shorter branch again. So does one with an old disk, and Basalt cannot tell the two apart.
 //! The other signers can.
@@ -21,6 +22,9 @@ impl Custody {
 
     /// Call it after each answer about a block, before the next is asked for.
     pub(super) fn leave_false_branch(&mut self, chain: &Chain, now: Now) {
+        if self.follower.proof().stops_forgers() {
+            return;
+        }
         if self.is_halt_false(chain, now) || (self.recovery.is_none() && self.follower.is_ahead_of_devices())
         {
             tracing::warn!(

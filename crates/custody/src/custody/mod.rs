@@ -109,6 +109,8 @@ pub struct Custody {
     follower: Follower,
     /// See [`Basalt::was_followed`].
     has_reached_tip: bool,
+    /// Whether the node has caught up with its peers at any time since it started.
+    was_ready: bool,
     burials: Burials,
     /// See [`await_settlement_at`](Self::await_settlement_at).
     awaited_settlement: Option<Height>,
@@ -153,6 +155,7 @@ impl Custody {
             store: store.clone(),
             follower,
             has_reached_tip: false,
+            was_ready: false,
             burials: Burials::default(),
             awaited_settlement: None,
             vaults: Vaults::open(store.clone(), signer.keys().collect()),
@@ -245,6 +248,7 @@ impl Custody {
         }
         self.derive(&mut cx, world.ready);
         self.look_ahead(chain);
+        self.expect_handover(chain, world.ready);
         self.check_credits(chain);
         // A node that restarted with older books could follow a server that has stalled on the losing branch, and forget its alarm.
         if self.recovery.is_some() && self.follower.has_moved() {
@@ -364,6 +368,7 @@ impl Custody {
             Reply::OldBlock(block) => {
                 self.log.rereads.handle_block(block.ok(), self.follower.books(), &mut self.tracker, cx.now)
             }
+            Reply::BlockToKeep(block) => self.follower.handle_copy(block, cx.now),
             Reply::Witnesses(witnesses) => {
                 self.tracker.spenders.handle_witnesses(witnesses.ok(), &self.tracker.records, cx.now)
             }
@@ -582,6 +587,7 @@ impl Custody {
 
     fn ask_basalt(&mut self, cx: &mut Context) {
         cx.actions.extend(self.follower.ask(cx.now).map(Action::Basalt));
+        cx.actions.extend(self.follower.ask_for_copy(cx.now).map(Action::Basalt));
         let Some(books) = self.follower.current(cx.now) else { return };
         cx.actions.extend(self.pool.ask(cx.now).map(Action::Basalt));
         let is_on_best_chain = |block| self.tracker.records.is_on_best_chain(books, block);

@@ -12,6 +12,20 @@ impl Custody {
         self.follower.keep_checkpoints(depth);
     }
 
+    /// Tells the books how far back the next handover will look. A node that has never been `ready` may be years behind on Larkspur,
+    /// and would copy all of Basalt since.
+    pub(super) fn expect_handover(&mut self, chain: &Chain, ready: bool) {
+        self.was_ready |= ready;
+        let baton = self.follower.buried_baton().filter(|_| self.was_ready);
+        let Some((baton, books)) = baton.zip(self.follower.books()) else { return };
+        let delay = self.genesis.params.emergency_delay_blocks;
+        let elected_at = match chain.elected_after(books.place_of(baton).saturating_add(1)) {
+            Some(next) => BasaltHeight(next.deadline().0.saturating_sub(delay)),
+            None => chain.sealed_header().basalt_height,
+        };
+        self.follower.expect_handover(elected_at);
+    }
+
     /// What may go if no reorg is over `depth` blocks deep. Nothing may while it is unread, or a reorg has left the two chains at odds.
     pub fn horizon(&self, chain: &Chain, depth: u32) -> Option<Horizon> {
         let books = self.follower.books()?;

@@ -814,6 +814,9 @@ impl Bench {
                     ledger.block(&hash).map(|it| Arc::new((&**it).into())).ok_or(wire::Failure::Gone),
                 )
             }
+            wire::Request::BlockToKeep(hash) => Reply::BlockToKeep(
+                ledger.block(&hash).map(|it| Arc::new((&**it).into())).ok_or(wire::Failure::Gone),
+            ),
             wire::Request::Witnesses(height) => {
                 let block = ledger.block_at(height.0);
                 Reply::Witnesses(

@@ -104,6 +104,11 @@ impl Operator<'_> {
         self.replica.cx.custody.require_basalt_work(bits);
     }
 
+    /// From now on Basalt's blocks from height `from` must be signed by `key`, unless genesis names a key.
+    pub fn require_basalt_signatures(self, key: primitives::Key, from: primitives::BasaltHeight) {
+        self.replica.cx.custody.require_basalt_signatures(key, from);
+    }
+
     /// From now on this node signs nothing that one of `devices` proposes.
     pub fn refuse_coordinators(self, devices: Vec<Key>) {
         self.replica.cx.custody.refuse_coordinators(devices);

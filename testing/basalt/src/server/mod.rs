@@ -74,6 +74,11 @@ impl Config {
     pub fn signed_by(self, key: &primitives::SecretKey) -> Self {
         Self { block_key: bitcoin::secp256k1::SecretKey::from_slice(&key.to_bytes()).ok(), ..self }
     }
+
+    /// That key, if it has one.
+    pub fn signing_key(&self) -> Option<primitives::SecretKey> {
+        self.block_key.and_then(|key| primitives::SecretKey::from_bytes(key.secret_bytes()).ok())
+    }
 }
 
 impl Default for Config {
@@ -158,6 +163,11 @@ impl Server {
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// The height of its tip.
+    pub fn height(&self) -> u32 {
+        self.service.tip().height
     }
 
     /// Where it listens for peers.

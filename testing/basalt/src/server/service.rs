@@ -12,7 +12,6 @@ use basalt_headers::BlockSignature;
 use bitcoin::consensus::deserialize;
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::{BlockHash, Transaction, TxOut, Txid};
-use primitives::SecretKey;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard, Semaphore, watch};
 
 use super::store::{EncodedBlock, Store};
@@ -65,10 +64,10 @@ impl Service {
         standard::total_value(&config.genesis_outputs).ok_or(Error::GenesisTooLarge)?;
         let genesis = EncodedBlock::new(&genesis_block(&config.genesis_outputs));
         let store = Store::open(&config.data_dir, genesis, config.market_rate)?;
+        let key = config.signing_key();
         let mut ledger = Ledger::new(config.rules, config.genesis_outputs);
         ledger.set_market_rate(store.market_rate()?.unwrap_or(config.market_rate));
         replay(&store, &mut ledger)?;
-        let key = config.block_key.and_then(|key| SecretKey::from_bytes(key.secret_bytes()).ok());
         let signature = ledger.block(&ledger.tip()).and_then(|block| BlockSignature::of(block));
         if signature.is_some_and(|it| !key.as_ref().is_some_and(|key| it.is_by(key.key()))) {
             return Err(Error::OtherBlockKey);

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use basalt::Rate;
+use basalt::faucet::Faucet;
 use chain::{Chain, Lookup};
-use primitives::{BasaltHeight, Height, Seq};
+use primitives::{BasaltHeight, Height, Millis, Sats, Seq};
 use replica::{Needs, Unready};
 use sim::{Cluster, HostId, Operators, Trial};
 
@@ -203,4 +205,81 @@ fn a_node_that_was_away_says_why_it_cannot_catch_up_with_peers_that_all_prune() 
 
     join(&mut trial.cluster, host);
     run_until(&mut trial.cluster, |it| it.is_ready(host));
+}
+
+/// Basalt mines no handover for three times the depth that nodes keep, and a stranger pays the incoming address at the start of that.
+/// Returns the height of the payment.
+fn hold_up_a_handover(trial: &mut Trial) -> BasaltHeight {
+    let home = |it: &Cluster| it.replica(ARCHIVE).unwrap().custody().addresses().home().unwrap().epoch();
+    work_until(trial, |it| home(it) == chain(it, ARCHIVE).office().epoch());
+    trial.cluster.fill_unseen(Some(Rate::from_sat_per_vb(50_000)));
+    work_until(trial, |it| home(it) < chain(it, ARCHIVE).office().epoch());
+    let incoming = vault::testing::derived(&chain(&trial.cluster, ARCHIVE).office().signers);
+    let rate = Some(Rate::from_sat_per_vb(60_000));
+    let gift = Faucet::default().pay(trial.cluster.ledger(), &[incoming.output(Sats(330))], rate).unwrap();
+    let txid = trial.cluster.broadcast(gift).unwrap();
+    work_until(trial, |it| it.ledger().locate(&txid).is_some());
+    let paid_at = trial.cluster.ledger().locate(&txid).unwrap().height;
+    work_until(trial, |it| it.ledger().height() > paid_at + 3 * DEPTH);
+    BasaltHeight(paid_at)
+}
+
+#[test]
+fn a_late_handover_needs_no_block_that_the_server_has_pruned_and_its_copies_go_in_the_end() {
+    let mut trial = old_network();
+    trial.cluster.prune(DEVICE, Some(DEPTH));
+    let paid_at = hold_up_a_handover(&mut trial);
+    trial.cluster.prune_server(DEVICE, paid_at.plus(1));
+    trial.cluster.crash(DEVICE);
+    trial.cluster.start(DEVICE);
+
+    trial.cluster.fill_unseen(None);
+
+    let baton = |it: &Cluster, host| Some(it.replica(host)?.custody().basalt().buried_baton()?.1.holder);
+    let held_by = baton(&trial.cluster, ARCHIVE);
+    work_until(&mut trial, |it| baton(it, DEVICE) > held_by);
+    let key = u64::from(paid_at.0).to_be_bytes();
+    let has_copy = |it: &Cluster| chain(it, DEVICE).store().get("books/copies", &key).is_some();
+    assert!(has_copy(&trial.cluster), "a reorg can still undo the handover");
+    work_until(&mut trial, |it| !has_copy(it));
+    trial.finish().unwrap();
+}
+
+#[test]
+fn a_node_with_the_last_copy_of_the_old_blocks_says_so_until_another_has_them() {
+    let mut trial = old_network();
+    let is_last = |it: &Cluster| it.replica(ARCHIVE).unwrap().holds_the_last_copy();
+    for host in trial.cluster.hosts().filter(|&it| it != ARCHIVE) {
+        trial.cluster.prune(host, Some(1_000));
+        join(&mut trial.cluster, host);
+        run_until(&mut trial.cluster, |it| it.is_ready(host));
+        assert!(host != DEVICE || !is_last(&trial.cluster));
+    }
+    run_until(&mut trial.cluster, is_last);
+
+    trial.cluster.prune(DEVICE, None);
+
+    work_until(&mut trial, |it| !is_last(it));
+    assert_eq!(chain(&trial.cluster, DEVICE).first_height(), Height::ZERO);
+}
+
+#[test]
+fn a_pruning_node_whose_server_loses_a_signed_block_keeps_its_books() {
+    let mut trial = old_network();
+    let host = follower(&trial.cluster);
+    trial.cluster.prune(host, Some(DEPTH));
+    let height = |it: &Cluster| it.replica(host).unwrap().custody().basalt().height();
+    let others = Vec::from_iter(trial.cluster.hosts().filter(|&it| it != host));
+    let lost_after = trial.cluster.ledger().height();
+    others.iter().for_each(|&it| trial.cluster.hold_server_at(it, Some(lost_after)));
+    run_until(&mut trial.cluster, |it| height(it) > Some(BasaltHeight(lost_after)));
+    trial.cluster.hold_server_at(host, Some(lost_after));
+
+    for _ in 0..300 {
+        trial.work_for(Millis(100)).unwrap();
+        assert!(height(&trial.cluster) > Some(BasaltHeight(lost_after)));
+    }
+
+    trial.cluster.hosts().for_each(|it| trial.cluster.hold_server_at(it, None));
+    trial.finish().unwrap();
 }

@@ -7,6 +7,7 @@ use bitcoin::{Address, Amount, Block, BlockHash, Network, OutPoint, Script, Tran
 use serde_json::{Value, json};
 
 use super::call::{Answer, Code, Failure, Params};
+use crate::control::Condition;
 use crate::server::service::Service;
 use crate::{ClientId, Rate, Reject};
 
@@ -71,11 +72,23 @@ pub(super) async fn test_accept(service: &Arc<Service>, params: Params<'_>) -> A
     Ok(json!([answer]))
 }
 
-/// Answers as Core does with `-txindex`, so it has no use for the hash of the block.
+/// Answers as Core does with `-txindex`, unless it prunes, which rules an index out.
 pub(super) async fn get(service: &Arc<Service>, client: Option<ClientId>, params: Params<'_>) -> Answer {
     let with_prevouts = matches!(params.optional::<u8>(1), Ok(Some(2)));
     let (txid, verbose): (Txid, _) = (params.required(0)?, with_prevouts || params.verbose(1, false)?);
+    let block: Option<BlockHash> = params.optional(2)?;
+    if let Some(block) = block
+        && service.why_unavailable(block).await.is_some()
+    {
+        return Err(Code::Misc.saying("Block not available"));
+    }
     let (tx, mined) = find(service, client, txid).await?;
+    if matches!(service.condition(), Condition::PrunedBelow(_)) && mined.map(|it| it.0) != block {
+        return Err(Code::NotFound.saying(match block {
+            Some(_) => "No such transaction found in the provided block",
+            None => "No such mempool transaction. Use -txindex or provide a block hash to enable blockchain transaction queries",
+        }));
+    }
     if !verbose {
         return Ok(json!(hex::encode(serialize(&tx))));
     }
