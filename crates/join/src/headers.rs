@@ -86,10 +86,12 @@ impl Headers {
         tips.find(|tip| (tip.height(), tip.hash()) == (height, hash))
     }
 
-    /// Whether `block` is the one at `height`, and is signed if it must be. Its signature vouches for all the headers below it.
+    /// Whether `block` is the one at `height`, and is signed if it is the last. That signature vouches for all the headers below it, even
+    /// those from before an older network had a block key.
     pub(crate) fn has(&self, height: BasaltHeight, block: &Block, proof: &Proof) -> bool {
         self.hash_at(height) == Some(block.block_hash())
             && (proof.block_key.is_none()
+                || height < self.height()
                 || proof.check_signature(BlockSignature::of(block).as_ref()).is_ok())
     }
 }

@@ -20,6 +20,16 @@ pub enum Error {
         /// What is wrong with it.
         reason: String,
     },
+    /// Whoever answers for its Basalt server could have this signer credit a deposit that was never made.
+    #[error(
+        "this network's genesis names no block key and no real work, so a false Basalt server could invent deposits and empty the vault; \
+         set `basalt.signed_blocks` or `basalt.min_work_bits` as docs/basalt.md says, or `basalt.trust_blocks = true` if the network \
+         holds nothing of value"
+    )]
+    ForgeableBasalt,
+    /// The settings and the genesis file disagree.
+    #[error("`basalt.signed_blocks` names another key than the genesis file does; remove that setting")]
+    OtherBlockKey,
     /// A key file cannot be used.
     #[error(transparent)]
     Keys(#[from] KeyFileError),

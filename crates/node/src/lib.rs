@@ -8,6 +8,7 @@ pub mod config;
 mod deriver;
 mod driver;
 mod error;
+mod forgeable;
 mod hardware;
 #[cfg(feature = "faults")]
 mod injected;

@@ -19,9 +19,16 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let reading = || format!("reading {}", args.config.display());
     let text = node::config::read_text(&args.config).with_context(reading)?;
     let config: Config = node::config::parse_toml(&text).with_context(reading)?;
+    let key = config.signing_key();
     let server = Server::bind(config).await.context("starting Basalt")?;
     let for_peers = server.p2p_address().map(|address| format!(", and for peers on {address}"));
     println!("Basalt is listening on {}{}", server.address(), for_peers.unwrap_or_default());
+    if let Some(key) = key {
+        let (key, from) = (primitives::Bech32Key(key.key()), server.height() + 1);
+        println!(
+            "A network whose genesis names no block key can set: signed_blocks = {{ key = \"{key}\", from = {from} }}"
+        );
+    }
     server.serve().await?;
     Ok(ExitCode::SUCCESS)
 }

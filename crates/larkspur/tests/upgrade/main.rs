@@ -1,6 +1,7 @@
 //! A network that a release founded, filled and left in mid-recycle goes on under this build, with all its files.
 #![cfg(test)]
 
+mod block_key;
 mod references;
 mod released;
 mod stores;

@@ -70,9 +70,7 @@ impl Released {
                 format!("testing = true\nfaults.machine_memory = \"memory\"\n{}", network.read(&file));
             fs::write(network.path(&file), settings).unwrap();
         }
-        network.spawn("basalt", &["basalt", "--config", "basalt.toml"]);
-        until("Basalt answers", async || network.basalt().rpc::<u32>("getblockcount", json!([])).await.ok())
-            .await;
+        network.start_basalt().await;
         network
     }
 
@@ -109,6 +107,13 @@ impl Released {
 
     pub(crate) fn start(&mut self, node: &'static str) {
         self.spawn(node, &["node", "--exit-with-stdin", "--config", &format!("{node}/node.toml")]);
+    }
+
+    /// Returns once it answers.
+    pub(crate) async fn start_basalt(&mut self) {
+        self.spawn("basalt", &["basalt", "--config", "basalt.toml"]);
+        until("Basalt answers", async || self.basalt().rpc::<u32>("getblockcount", json!([])).await.ok())
+            .await;
     }
 
     pub(crate) async fn kill(&mut self, node: &str) {
