@@ -27,4 +27,4 @@ With a bounded default, a rerun that simply followed the market could no longer 
 A limit that the owner chose once should not be raised because a later command left the flag out. And a retry loop would otherwise ratchet every held row up to the peak of a spike.
 
 We considered noting in the outbox whether a limit was chosen or was the default, so that only the first kind would bind. Another machine cannot know that, and the same command would then do two things.
-We also considered signing the earlier limit again where it is higher. That would renew the runaway limits that release 0.4.0 left in outboxes, so the rerun signs the lower of the two.
+We also considered signing the earlier limit again where it is higher. That would renew the runaway limits that release 0.4.0 left in outboxes, so a list signs the lower of the two, and shows the higher as the most that it can cost.

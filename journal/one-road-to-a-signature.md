@@ -33,5 +33,5 @@ Only the last was built.
 
 ## What we got wrong on the way
 
-- We first meant to ask consent only for a limit above the earlier offer. The node reports that offer, and could overstate it. So a limit that needs consent and lacks it is never signed again: the renewal has 10,000 sat, and the first signature stays valid.
+- We first meant to ask consent only for a limit above the earlier offer. The node reports that offer, and could overstate it. So only a signature that the wallet has verified counts as consent. On the node's word alone, a renewal has at most 10,000 sat.
 - Made-up references now follow from their terms, so the same id occurs on two networks. "Shown as saved" was kept by id across networks, and would have let one network's payment release another's rerun. It now counts only on the entry's own network.

@@ -151,7 +151,8 @@ impl Wallet {
         reference: Reference,
     ) -> anyhow::Result<Request> {
         let (action, id) = (&Action::Cancel, Action::Cancel.named_id(records.account.key, &reference));
-        let row = Row { line: 0, reference: &reference, action, subject: action, id, status: None };
+        let row =
+            Row { line: 0, reference: &reference, action, subject: action, id, status: None, signed: None };
         let cancellation =
             self.sign(self.check_one(records, row, Fees::default()).await?, once, false).await?;
         self.update(records, |entries| _ = outbox_entry::add(entries, &cancellation)).await?;

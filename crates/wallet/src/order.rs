@@ -209,13 +209,24 @@ impl Wallet {
         records: &Records,
         earlier: &Request,
         action: &Action,
-        fees: Fees,
+        mut fees: Fees,
     ) -> anyhow::Result<Request> {
         self.rule_out_rivals(records, earlier).await?;
         let fate = self.fate(records, earlier).await?;
+        // That signature stays valid, so a lower limit would be a false promise.
+        if fate != Fate::Expired && self.trusts(earlier)? {
+            fees.max_fee = fees.max_fee.map(|it| it.0).max(earlier.action.max_fee()).map(Amount);
+        }
         let status = if let Fate::Known(status) = &fate { Some(&**status) } else { None };
-        let row =
-            Row { line: 0, reference: &earlier.reference, action, subject: action, id: earlier.id(), status };
+        let row = Row {
+            line: 0,
+            reference: &earlier.reference,
+            action,
+            subject: action,
+            id: earlier.id(),
+            status,
+            signed: Some(earlier),
+        };
         let checked = self.check_one(records, row, fees).await?;
         if !self.trusts(earlier)? {
             // It is the same payment, but its last height may be a thief's.
@@ -246,7 +257,15 @@ impl Wallet {
             Once::Nonce(nonce)
         };
         let id = action.named_id(records.account.key, &reference);
-        let row = Row { line: 0, reference: &reference, action: &action, subject: &action, id, status: None };
+        let row = Row {
+            line: 0,
+            reference: &reference,
+            action: &action,
+            subject: &action,
+            id,
+            status: None,
+            signed: None,
+        };
         self.sign(self.check_one(records, row, fees).await?, once, order.is_all).await
     }
 

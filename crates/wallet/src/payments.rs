@@ -4,11 +4,16 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use api::{AccountRequest, ErrorCode, MAX_PAGE, PageQuery, RequestsQuery, WaitingCause};
+use chain::Request;
 
 use super::Wallet;
 use super::list::standing;
 use super::pages::Pages;
+use crate::fate::Fate;
 use crate::output::{name_of, table};
+use crate::spend::Payee;
+
+const HEADINGS: [&str; 5] = ["reference", "state", "amount", "to", "id"];
 
 #[derive(clap::Args)]
 pub(super) struct Args {
@@ -20,6 +25,24 @@ pub(super) struct Args {
 impl Wallet {
     pub(super) async fn payments(&self, args: &Args) -> anyhow::Result<()> {
         let requests = self.own_requests(args.saved).await?;
+        let lost = self.lost_requests(&requests).await?;
+        if !lost.is_empty() {
+            eprintln!(
+                "The node lacks these requests, which this wallet has signed and a block may still record. They keep their money until you run their command again, or `larkspur wallet resend ID` or `cancel ID`."
+            );
+            let row = |it: &Request| {
+                let to = Payee::of(&it.action).name().unwrap_or_default();
+                [
+                    it.reference.to_string(),
+                    "lost".into(),
+                    it.action.amount().to_string(),
+                    to,
+                    it.id().to_string(),
+                ]
+            };
+            table(io::stderr(), HEADINGS, lost.iter().map(row))?;
+            eprintln!();
+        }
         if self.output.json || requests.is_empty() {
             return self
                 .output
@@ -36,12 +59,33 @@ impl Wallet {
                 it.id.to_string(),
             ]
         };
-        table(io::stdout(), ["reference", "state", "amount", "to", "id"], requests.iter().map(row))?;
+        table(io::stdout(), HEADINGS, requests.iter().map(row))?;
         let mut said = BTreeSet::new();
         for advice in requests.iter().filter_map(advice).filter(|it| said.insert(it.clone())) {
             writeln!(io::stdout(), "\n{advice}")?;
         }
         Ok(())
+    }
+
+    /// Those of the outbox that the node neither has `listed` nor knows to have ended.
+    async fn lost_requests(&self, listed: &[AccountRequest]) -> anyhow::Result<Vec<Request>> {
+        let listed = BTreeSet::from_iter(listed.iter().map(|it| it.id));
+        if self.outbox().await?.read()?.iter().all(|(id, it)| it.has_ended || listed.contains(id)) {
+            return Ok(Vec::new());
+        }
+        let records = self.records().await?;
+        let unlisted = Vec::from_iter(records.open().filter(|it| !listed.contains(&it.id())));
+        let fates = self.fates(&records, &unlisted).await?;
+        let lost =
+            Vec::from_iter(unlisted.into_iter().zip(fates).filter(|it| it.1 == Fate::Lost).map(|it| it.0));
+        // The node has another request with such a reference, and lists that.
+        let mut unused = Vec::new();
+        for batch in lost.chunks(MAX_PAGE) {
+            let used =
+                self.are_used(&records, &Vec::from_iter(batch.iter().map(|it| it.reference.clone()))).await?;
+            unused.extend(batch.iter().zip(used).filter(|it| !it.1).map(|it| (*it.0).clone()));
+        }
+        Ok(unused)
     }
 
     /// Newest first.

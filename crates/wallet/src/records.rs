@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use api::{Account, RequestStatus};
 use chain::{DEFAULT_LIFETIME_BLOCKS, Reference, ReferenceKey, Request};
-use primitives::{Height, RequestId};
+use primitives::{Height, Key, RequestId};
 
 use crate::Wallet;
 use crate::outbox::Lock;
@@ -115,6 +115,17 @@ impl Wallet {
         let mut entries = self.outbox().await?.read()?;
         // The outbox goes by the key file's name, so it can hold the requests of a key that was there before.
         entries.retain(|_, it| it.request.account == account.key);
+        let revoked = self.revoked_among(&entries, account.key).await?;
+        let end = |entries: &mut Entries| {
+            let is_void = |it: &Request| {
+                it.account == account.key && it.spender.is_some_and(|it| revoked.contains(&it))
+            };
+            entries.values_mut().filter(|it| is_void(&it.request)).for_each(|it| it.has_ended = true);
+        };
+        end(&mut entries);
+        if let Some(lock) = lock.as_ref().filter(|_| !revoked.is_empty()) {
+            self.outbox().await?.update(lock, end)?;
+        }
         let mut by_reference = BTreeMap::<_, Vec<_>>::new();
         for (&id, entry) in &entries {
             if let Some(key) = entry.request.reference_key() {
@@ -122,6 +133,19 @@ impl Wallet {
             }
         }
         Ok(Records { account, sealed, entries, by_reference, lock })
+    }
+
+    /// The spenders of open requests that are revoked for good. A new key often takes the file, and so the outbox, of such a one.
+    async fn revoked_among(&self, entries: &Entries, account: Key) -> anyhow::Result<BTreeSet<Key>> {
+        let mut revoked = BTreeSet::new();
+        for key in BTreeSet::from_iter(
+            entries.values().filter(|it| !it.has_ended).filter_map(|it| it.request.spender),
+        ) {
+            if self.spender(account, key).await?.is_some_and(|it| it.revoked && it.saved) {
+                revoked.insert(key);
+            }
+        }
+        Ok(revoked)
     }
 
     /// It does nothing unless the records [can keep](Records::can_keep) it.

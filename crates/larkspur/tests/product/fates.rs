@@ -634,3 +634,20 @@ async fn a_request_that_a_block_has_recorded_is_not_called_submitted() {
 
     assert!(said.contains("only recorded") && !said.contains("only submitted"), "{said}");
 }
+
+#[tokio::test]
+async fn the_list_of_payments_shows_one_that_only_the_outbox_has() {
+    let network = Network::running().await;
+    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT, "--reference", "rent"]).await;
+
+    let said = until("it answers", async || {
+        let (succeeded, said) = network.output(network.command(&["wallet", "payments"])).await;
+        succeeded.then_some(said)
+    })
+    .await;
+
+    assert!(
+        said.lines().any(|it| it.starts_with("rent") && it.contains("lost") && it.ends_with(&lost)),
+        "{said}"
+    );
+}

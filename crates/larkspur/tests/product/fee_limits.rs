@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::lists::{column, wallet, write_list};
 use crate::named::run_python;
-use crate::network::{EMERGENCY_DELAY, Network, Pace};
+use crate::network::{EMERGENCY_DELAY, Network, Pace, RECIPIENT, until};
 use crate::proxy;
 use crate::reruns::{id_of, restore_elsewhere};
 
@@ -103,4 +103,25 @@ async fn the_rerun_of_a_payment_that_is_made_shows_it_although_its_fee_would_now
     assert_eq!(again.unwrap()["id"], first["id"]);
     let new = wallet(&network, &format!("withdraw 12000sat @ --reference tax --node {dear}")).await;
     assert!(new.unwrap_err().what_to_do.contains("--allow-high-fee"));
+}
+
+#[tokio::test]
+async fn a_rerun_promises_no_lower_limit_than_a_signature_that_is_still_valid_allows() {
+    let network = with_a_steep_price().await;
+    restore_elsewhere(&network).await;
+    write_list(&network, 0..8, "");
+    wallet(&network, "pay list.csv --total=# --yes --max-fee 40000sat --allow-high-fee").await.unwrap();
+    network.until("device-1", "the fee is 49,920 sat", |it| it.withdrawals.saved == 8).await;
+    wallet(&network, "withdraw 1btc @ --reference rent --max-fee 20000sat --allow-high-fee").await.unwrap();
+
+    for flags in ["--max-fee=200sat", "--key=restored.key"] {
+        let words = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent", flags];
+        let said = until("it answers", async || {
+            Some(network.output(network.command(&words)).await).filter(|it| it.0)
+        })
+        .await
+        .1;
+        let mut limits = said.split("at most ").skip(1).peekable();
+        assert!(limits.peek().is_some() && limits.all(|it| it.starts_with("20000 sat")), "{said}");
+    }
 }

@@ -430,3 +430,21 @@ async fn the_cold_key_signs_no_appointment_that_could_be_kept_for_later() {
     assert!(!sign(2, "spare", &[]).await, "a second copy would outlast the first");
     assert!(sign(7, "confirmed", &["--nonce", "7"]).await);
 }
+
+#[tokio::test]
+async fn a_revoked_keys_request_keeps_no_money_from_the_key_that_takes_its_file() {
+    let exchange = Exchange::new().await;
+    let (network, old, new) =
+        (&exchange.network, exchange.new_key("hot").await, exchange.new_key("next").await);
+    exchange.appoint(old, 900_000_000).await;
+    exchange.appoint(new, 900_000_000).await;
+    let account = exchange.account.to_string();
+    let rent =
+        ["withdraw", "8btc", RECIPIENT, "--reference", "rent", "--key", "hot.key", "--account", &account];
+    crate::fates::lose(network, &rent).await;
+    exchange.sign(&format!("--revoke {old}"), "revocation").await;
+    exchange.submit("revocation").await.unwrap();
+    fs::rename(network.path("next.key"), network.path("hot.key")).unwrap();
+
+    exchange.run("withdraw 8btc @ --reference wages --key hot.key").await.unwrap();
+}

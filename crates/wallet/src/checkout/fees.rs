@@ -26,6 +26,15 @@ pub(crate) struct Fees {
     pub(crate) consent: Consent,
 }
 
+/// The highest limits of a row's signatures that are still valid.
+#[derive(Clone, Copy)]
+pub(super) struct Earlier {
+    /// Of those that the wallet has seen itself.
+    pub(super) agreed: Option<Sats>,
+    /// Of those and the one that the node lists, which is only its word.
+    pub(super) offered: Option<Sats>,
+}
+
 /// What the node has said so far. A fee depends only on the length of the script, or on whether the account exists.
 #[derive(Default)]
 pub(super) struct Quotes {
@@ -40,7 +49,7 @@ impl Quotes {
         wallet: &Wallet,
         action: &Action,
         stage: Stage,
-        offered: Option<Sats>,
+        Earlier { agreed, offered }: Earlier,
         fees: Fees,
     ) -> anyhow::Result<Result<Priced, api::Error>> {
         let mut action = action.clone();
@@ -54,7 +63,7 @@ impl Quotes {
             }
             // The market has moved since it was signed. A refusal would pass for word that it is not made.
             if let Action::Withdraw { max_fee, .. } = &mut action {
-                *max_fee = Prices::SMALL_FEE.min(*max_fee);
+                *max_fee = agreed.unwrap_or_default().max(Prices::SMALL_FEE).min(*max_fee);
             }
         }
         let spend = self.spend(wallet, &action).await?;

@@ -13,7 +13,7 @@ use chain::{Action, Once, Reference, Request};
 use primitives::{GenesisHash, Key, RequestId, Sats, SecretKey};
 
 pub(crate) use self::fees::Fees;
-use self::fees::Quotes;
+use self::fees::{Earlier, Quotes};
 pub(crate) use self::twins::Source;
 #[cfg(test)]
 pub(crate) use self::twins::other_spellings;
@@ -35,6 +35,8 @@ pub(crate) struct Row<'a> {
     /// The id that an earlier run has given it, if there was one.
     pub(crate) id: RequestId,
     pub(crate) status: Option<&'a RequestStatus>,
+    /// An earlier signature of it that has been found at the node, and verified.
+    pub(crate) signed: Option<&'a Request>,
 }
 
 /// A row that may be signed as it stands.
@@ -208,9 +210,11 @@ impl Wallet {
 
         let (mut quotes, mut priced, mut problems) = (Quotes::default(), Vec::new(), Problems::default());
         for row in rows {
-            let kept = records.valid(row.id).filter(|it| is_own(it.spender));
-            let offered = kept.and_then(|it| it.action.max_fee()).max(at_node.get(&row.id).copied());
-            match quotes.price(self, row.action, stage_of(row, records), offered, fees).await? {
+            let signed =
+                records.valid(row.id).into_iter().chain(row.signed.filter(|it| !it.ends_by(records.sealed)));
+            let agreed = signed.filter(|it| is_own(it.spender)).filter_map(|it| it.action.max_fee()).max();
+            let earlier = Earlier { agreed, offered: agreed.max(at_node.get(&row.id).copied()) };
+            match quotes.price(self, row.action, stage_of(row, records), earlier, fees).await? {
                 Ok(it) => priced.push(it),
                 Err(refusal) => problems.refuse(row.line, refusal),
             }

@@ -69,7 +69,15 @@ impl Payment {
     pub(super) fn row(&self) -> checkout::Row<'_> {
         let Self { line, ref reference, ref action, id, .. } = *self;
         let subject = self.stops.as_ref().unwrap_or(action);
-        checkout::Row { line, reference, action, subject, id, status: self.status.as_ref() }
+        checkout::Row {
+            line,
+            reference,
+            action,
+            subject,
+            id,
+            status: self.status.as_ref(),
+            signed: self.signed.as_ref(),
+        }
     }
 
     /// Takes in what the node says of it. What waits there may be an earlier run's signature, which offers less, and a reorg or a

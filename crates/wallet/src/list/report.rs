@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use api::{RequestStatus, WaitingCause};
+use api::{ErrorCode, RequestStatus, WaitingCause};
 use chain::{Action, Reference};
 use primitives::RequestId;
 use serde::Serialize;
@@ -77,6 +77,14 @@ pub(super) fn report(output: Output, payments: &[Payment]) -> anyhow::Result<()>
         count => {
             let kind = if are_cancellations(payments) { "cancellations" } else { "payments" };
             let advice = "Running the same command again pays nothing twice. Give a payment a new reference only if it is cancelled, or taken by a payment that is not yours.";
+            let is_full =
+                payments.iter().any(|it| it.refusal.as_ref().is_some_and(|it| it.code == ErrorCode::Busy));
+            let advice = match is_full {
+                true => format!(
+                    "It has no room for more until Basalt has paid some. With --wait, the command stays for that. {advice}"
+                ),
+                false => advice.into(),
+            };
             Err(advise(format!("the node has not taken {count} of the {} {kind}", payments.len()), advice)
                 .into())
         }

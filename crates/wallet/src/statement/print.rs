@@ -89,7 +89,7 @@ impl Statement {
         writeln!(out, "closing balance  {}", Amount(self.closing_balance))
     }
 
-    pub(super) fn write_csv(&self, out: impl Write) -> csv::Result<()> {
+    pub(super) fn write_csv(&self, mut file: impl Write) -> csv::Result<()> {
         let balance = |kind: &str, height: Height, balance: Sats| {
             COLUMNS.map(|column| match column {
                 "height" => height.0.to_string(),
@@ -98,18 +98,27 @@ impl Statement {
                 _ => String::new(),
             })
         };
-        let mut out = csv::Writer::from_writer(out);
-        out.write_record(COLUMNS)?;
-        out.write_record(balance("opening_balance", self.first_height, self.opening_balance))?;
+        let mut out = Vec::new();
+        write_row(&mut out, &COLUMNS.map(String::from))?;
+        write_row(&mut out, &balance("opening_balance", self.first_height, self.opening_balance))?;
         for line in &self.entries {
-            out.write_record(cells(&Line {
-                reference: line.reference.as_deref().map(as_text),
-                ..line.clone()
-            }))?;
+            write_row(
+                &mut out,
+                &cells(&Line { reference: line.reference.as_deref().map(as_text), ..line.clone() }),
+            )?;
         }
-        out.write_record(balance("closing_balance", self.last_height, self.closing_balance))?;
-        Ok(out.flush()?)
+        write_row(&mut out, &balance("closing_balance", self.last_height, self.closing_balance))?;
+        Ok(file.write_all(&out).and_then(|()| file.flush())?)
     }
+}
+
+/// Some spreadsheets begin a new cell at every bare semicolon, which would put a row's amounts under the wrong headings.
+fn write_row(out: &mut Vec<u8>, cells: &[String]) -> csv::Result<()> {
+    let has_a_semicolon = cells.iter().any(|it| it.contains(';'));
+    let style = if has_a_semicolon { csv::QuoteStyle::NonNumeric } else { csv::QuoteStyle::Necessary };
+    let mut row = csv::WriterBuilder::new().quote_style(style).buffer_capacity(512).from_writer(out);
+    row.write_record(cells)?;
+    Ok(row.flush()?)
 }
 
 fn cells(line: &Line) -> [String; COLUMNS.len()] {
@@ -142,6 +151,15 @@ fn as_text(reference: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_semicolon_begins_no_new_cell() {
+        let mut out = Vec::new();
+        for reference in ["a-1", "a;'b"] {
+            write_row(&mut out, &[reference.into(), "-5".into()]).unwrap();
+        }
+        assert_eq!(out, b"a-1,-5\n\"a;'b\",-5\n");
+    }
 
     #[test]
     fn a_reference_stays_text_in_a_spreadsheet() {

@@ -292,7 +292,9 @@ impl Columns {
             OTHER_MONEY.contains(&name.to_lowercase().as_str())
                 || unit == Some(Denomination::Bitcoin) && unit_named(name) == Some(Denomination::Satoshi)
         };
-        let foreign = named_under(Role::Harmless).find(|it| is_foreign(it.1));
+        // People are called Aud and Sat.
+        let is_of_names = |column: usize| words(&self.headings[column]).iter().any(|it| it == "name");
+        let foreign = named_under(Role::Harmless).find(|it| is_foreign(it.1) && !is_of_names(it.0));
         foreign.map_or(Ok(unit), |(column, name)| Err(self.other_unit(column, name)))
     }
 

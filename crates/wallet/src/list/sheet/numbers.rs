@@ -141,11 +141,15 @@ fn value(cell: &str, given: Option<Denomination>, mark: Mark) -> Result<Sats, St
 }
 
 /// Spreadsheets and Python write 0.00005 as `5E-05` unasked, and exactly. A column that is formatted so has only three digits,
-/// which is too few from 0.00001 up.
+/// which is too few from 0.00001 up. Java writes 0.0005 as `5.0E-4`, with no zero in the exponent, and rounds nothing.
 fn without_exponent(number: &str) -> Option<String> {
     let (mantissa, exponent) = number.split_once(['e', 'E'])?;
     let (whole, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
-    let place = exponent.strip_prefix('-')?.parse::<usize>().ok().filter(|it| (5..=8).contains(it))?;
-    let may_be_rounded = place == 5 && fraction.len() == 2 && number.contains('E');
+    let place = exponent.strip_prefix('-')?.parse::<usize>().ok().filter(|it| (1..=8).contains(it))?;
+    let is_unasked = match exponent.starts_with("-0") {
+        true => place > 5 || place == 5 && (fraction.len() != 2 || number.contains('e')),
+        false => place > 3,
+    };
+    let may_be_rounded = !is_unasked && place + fraction.len() < 8;
     (whole.len() == 1 && !may_be_rounded).then(|| format!("0.{whole:0>place$}{fraction}"))
 }

@@ -117,8 +117,26 @@ fn a_row_in_another_currency_is_not_paid_in_btc() {
 }
 
 #[test]
+fn a_title_may_name_the_account_and_a_person_may_be_called_like_a_currency() {
+    let account = primitives::Bech32Key(chain::testing::account(0).key());
+    let list = "reference,address,amount (BTC),first name\na,@,0.5,Aud";
+    for title in [format!("Payouts of May 2027 from {account}"), format!("Account,{account}")] {
+        assert_amounts(&format!("{title}\n{list}"), "", &[50_000_000]);
+    }
+    assert_refused(&format!("b,{account},0.5,Bo\n{list}"), "", 1, "above the header");
+}
+
+#[test]
 fn a_small_amount_may_have_an_exponent() {
-    for (cell, sats) in [("5E-05", 5_000), ("1.23e-05", 1_230), ("1.234E-05", 1_234), ("\"5,46E-06\"", 546)] {
+    for (cell, sats) in [
+        ("5E-05", 5_000),
+        ("5.0E-4", 50_000),
+        ("1.2345E-04", 12_345),
+        ("1.23E-5", 1_230),
+        ("1.23e-05", 1_230),
+        ("1.234E-05", 1_234),
+        ("\"5,46E-06\"", 546),
+    ] {
         assert_amounts(&format!("reference,address,amount_btc\na,@,{cell}"), "", &[sats]);
     }
 }
@@ -135,6 +153,7 @@ fn a_row_that_could_be_misread_is_named_by_its_line() {
         ("(sat),note", "b,@,750,000", "may have cut `750,000`"),
         ("(sat)", "b,@,1.23457E+08", "rounded"),
         ("(BTC)", "b,@,1.23E-05", "rounded"),
+        ("(BTC)", "b,@,5.00E-04", "rounded"),
         ("(BTC)", "b,@,0.30000000000000004", "precis"),
         ("(BTC)", "b,@,0.25 12", "without gaps"),
         ("(sat)", "b,@,\"1,2,50,000\"", "groups of three"),
