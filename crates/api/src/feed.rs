@@ -49,7 +49,7 @@ pub struct FeedPage {
     pub pending_next: Option<OutPoint>,
 }
 
-/// A deposit that has been saved.
+/// A deposit that has been saved, or what a deep reorg has done to one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FeedEntry {
     /// The place just after this entry.
@@ -62,33 +62,45 @@ pub struct FeedEntry {
     pub txid: Txid,
     /// Its output.
     pub vout: u32,
+    /// It is there if a deep reorg has undone the deposit's credit. Take that from its customer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undone: Option<UndoneCredit>,
     /// The number of the address that was paid. It is null for a plain address or a memo, and unless the entry is `saved`.
     pub customer: Option<u32>,
     /// What the depositor paid. It is null unless the entry is `saved`.
     pub paid: Option<Sats>,
     /// What was taken from that.
     pub fee: Option<Sats>,
-    /// What the account got.
+    /// What the account got, and what the deposit counts for from this entry on. It is 0 if the entry has `undone`.
     pub amount: Sats,
     /// The part of `amount` that repaid the account's advance, and so added nothing to its balance.
     pub repaid: Sats,
-    /// The Larkspur block that credited the account.
+    /// The Larkspur block that credited the account, or undid that credit.
     pub height: Height,
     /// The output that this credit names. It is the forward's, if there was one.
     #[schema(value_type = String)]
     pub vault_output: OutPoint,
 }
 
-/// A deposit has at most one entry that is `saved`, and one that is `unattributed`.
+/// A credit that a deep reorg has undone. The account keeps the money as an advance, which its next deposits repay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndoneCredit {
+    /// The number of the address that had been paid. It is null for a plain address or a memo.
+    pub customer: Option<u32>,
+    /// What the account had got.
+    pub amount: Sats,
+}
+
+/// A deposit has at most one entry that is `saved`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum FeedEntryKind {
     /// The account has the money, and the entry says whose it is. Credit the customer now.
     Saved,
-    /// The account has the money, but no sealed block said yet which address was paid. A `saved` entry follows once one does.
-    /// Only a signer set from before version 3 of the rules causes this.
+    /// The deposit counts for no customer. If the entry has `undone`, it no longer does. Otherwise it paid a signer set from before version 3
+    /// of the rules, and a `saved` entry follows once a sealed block says which address that was.
     Unattributed,
-    /// A deposit that a deep reorg had undone was credited again, and that has added `amount` less `repaid` to the balance, which is often nothing. Credit no customer.
+    /// A deposit that a deep reorg had undone was credited again, and that has added `amount` less `repaid` to the balance, which is often nothing. The deposit counts for `amount` from now on, in place of its earlier credit.
     Repeated,
 }
 
@@ -98,7 +110,7 @@ pub enum FeedEntryKind {
 pub struct FeedCursor {
     /// The block.
     pub height: Height,
-    /// The place among its credits and then its sightings.
+    /// The place among its credits, then its sightings, and then the credits that it has undone.
     pub record: u32,
     /// The place among the payments that share one credit.
     pub share: u32,

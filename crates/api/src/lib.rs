@@ -61,7 +61,7 @@ pub use events::{Cursor, Event, EventId, ToldPayout};
 #[cfg(feature = "faults")]
 pub use faults::Fault;
 pub use federation::{Approval, ApprovedChange, DeviceChange, Federation, ProposedChange};
-pub use feed::{FeedCursor, FeedEntry, FeedEntryKind, FeedPage, FeedQuery};
+pub use feed::{FeedCursor, FeedEntry, FeedEntryKind, FeedPage, FeedQuery, UndoneCredit};
 pub use meanings::meanings;
 pub use money::{
     Account, AccountProof, AddressRole, AtRisk, Balance, Coin, Hold, HoldCause, Prices, Quote, QuoteQuery,

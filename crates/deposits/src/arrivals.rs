@@ -6,14 +6,38 @@ use bitcoin::Txid;
 use bitcoin::hashes::Hash;
 use books::basalt::{BasaltBlock, BasaltTx};
 use books::coins::{Claim, Coin};
-use books::ledger::Entries;
+use books::ledger::{Books, Entries};
 use chain::{Memo, Rules};
-use primitives::{Key, Sats};
+use primitives::{BasaltHeight, Key, Sats};
+use store::Table;
 
-use crate::records::{Arrival, HASHES, LOST, Records, Source, Spending, Uncredited, output_key};
+use crate::records::{Arrival, HASHES, LOST, OutputKey, Records, Source, Spending, Uncredited, output_key};
 use crate::released::arrivals as released;
 
+/// The deposits that waited in the books of a snapshot, by the height of their arrival, until the block at that height has been read.
+const INHERITED: Table<(u64, (OutputKey, [u8; 32])), Claim> = Table::state("deposits/inherited-claims");
+
 impl Records {
+    /// Keeps the claims of `books` that have arrived in [unbooked](crate::spends) blocks.
+    pub(crate) fn inherit_claims(&self, books: &Books) {
+        let unbooked = self.unbooked();
+        for claim in books.claims().filter(|it| it.payment.is_some()) {
+            if let Some(height) = claim.arrived_at.filter(|&it| Some(it) <= unbooked) {
+                INHERITED.put(&*self.store, &inherited_key(height, claim), claim);
+            }
+        }
+    }
+
+    /// Records which of those have arrived in the block `mined`, and returns the depositors' transactions.
+    pub(crate) fn add_inherited_arrivals(&self, mined: Source) -> Vec<Txid> {
+        let claims = Vec::from_iter(INHERITED.under(&*self.store, u64::from(mined.height.0)));
+        for claim in &claims {
+            INHERITED.remove(&*self.store, &inherited_key(mined.height, claim));
+            Arrival::named(claim, mined).iter().for_each(|it| self.add_arrival(it, true));
+        }
+        claims.iter().map(|it| it.origin().txid).collect()
+    }
+
     /// Records what `block` has brought to the vault, and returns the depositors' transactions.
     pub(crate) fn add_arrivals(&self, mined: Source, block: &BasaltBlock, entries: &Entries) -> Vec<Txid> {
         entries.credits.iter().for_each(|credit| self.add_credit_number(credit));
@@ -60,6 +84,10 @@ impl Records {
             }
         }
     }
+}
+
+fn inherited_key(height: BasaltHeight, claim: &Claim) -> (u64, (OutputKey, [u8; 32])) {
+    (height.0.into(), (output_key(claim.origin()), claim.account.0))
 }
 
 impl Arrival {

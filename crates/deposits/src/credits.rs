@@ -1,23 +1,28 @@
-//! The sealed credits that name their payments, by account and by payment. They are all that is final about a deposit.
+//! The sealed credits that name their payments, by account and by payment, and the rewinds that have undone some. They are all that is
+//! final about a deposit.
 //!
 //! This index reads only Larkspur's sealed blocks, so it is the same at every node, whatever that has seen of Basalt. It can take the
 //! blocks in any order. It starts at the sealed block and grows both ways, so a node that lacks the old blocks serves the new ones at once.
+
+use std::collections::BTreeSet;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Lookup::Found;
-use chain::{Body, Chain, PaidAddress, Payment};
+use chain::{Body, Chain, Credit, PaidAddress, Payment, UndoneCredit};
 use policy::tx::deposit::Deposit;
 use policy::view::announcement::Announcement;
 use primitives::{BasaltHeight, Height, Key, Sats, codec};
 use store::{SharedStore, Sieve, Store, Table};
 
-use crate::pending;
 use crate::records::{OutputKey, Records, output_key};
+use crate::{pending, spends};
 
 /// By account, block and place in it.
 const SAVED: Table<([u8; 32], (Height, u64)), Saved> = Table::index("deposits/saved");
+/// The credits that a block has undone, in the same form. Each has the height of that block, and a place after all its other records.
+const UNDONE: Table<([u8; 32], (Height, u64)), Saved> = Table::index("deposits/undone-credits");
 /// Where the first credit of each payment and account is.
 const FIRST: Table<(OutputKey, [u8; 32]), (Key, Height, u32)> = Table::index("deposits/first-credits");
 /// For each account, the last block that has a [released](crate::released) credit or a sighting of it.
@@ -25,6 +30,12 @@ const RELEASED: Table<[u8; 32], Height> = Table::index("deposits/last-released")
 /// The same without the sightings that blocks of version 3 hold.
 const ATTRIBUTABLE: Table<[u8; 32], Height> = Table::index("deposits/last-attributable");
 const SPAN: Table<(), Span> = Table::state("deposits/saved-span");
+/// The newest block that a build which fills [`UNDONE`] has read. Release 0.4.0 moves only the span.
+const REWINDS_READ: Table<(), Height> = Table::state("deposits/rewinds-read");
+
+/// The place in a block of its first undone credit. No block has as many credits and sightings.
+const FIRST_UNDONE: u32 = 1_000_000;
+const _: () = assert!(chain::MAX_BLOCK_CREDITS + chain::MAX_BLOCK_SIGHTINGS <= FIRST_UNDONE as usize);
 
 /// Signing waits while blocks are read. Each block counts as eight more records.
 const RECORDS_PER_STEP: usize = 2_048;
@@ -53,6 +64,38 @@ pub(crate) struct Saved {
     pub(crate) earned_at: BasaltHeight,
 }
 
+impl Saved {
+    fn new(credit: &Credit, height: Height, record: u32, is_repeat: bool, repaid: Sats) -> Option<Self> {
+        Some(Self {
+            account: credit.account,
+            height,
+            record,
+            payment: credit.payment?,
+            is_repeat,
+            amount: credit.amount,
+            repaid,
+            output: credit.deposit,
+            arrived_at: credit.arrived_at.unwrap_or(credit.basalt_height),
+            earned_at: credit.basalt_height,
+        })
+    }
+
+    /// A payment's first credit, from the row that its rewind has left in the state. Every node has that, even without the credit's block.
+    /// It does not say which block that was, so the place is the rewind's.
+    pub(crate) fn of_undone(UndoneCredit { credit, repaid, undone_at }: UndoneCredit) -> Option<Self> {
+        Self::new(&credit, undone_at, FIRST_UNDONE, false, repaid)
+    }
+
+    /// Whether it stands for the undoing of its credit.
+    pub(crate) fn is_undoing(&self) -> bool {
+        self.record >= FIRST_UNDONE
+    }
+
+    fn key(&self) -> ([u8; 32], (Height, u64)) {
+        (self.account.0, (self.height, self.record.into()))
+    }
+}
+
 /// The blocks that have been read.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Span {
@@ -66,19 +109,37 @@ struct Span {
 pub struct Credits {
     store: SharedStore,
     span: Option<Span>,
+    /// Whether an earlier release has read the last of those.
+    is_inherited: bool,
     is_busy: bool,
 }
 
 impl Credits {
     pub(crate) fn open(store: SharedStore) -> Self {
-        Self { span: SPAN.get(&*store, &()), store, is_busy: false }
+        let span = SPAN.get(&*store, &());
+        let is_inherited = span.map(|it| it.last) != REWINDS_READ.get(&*store, &());
+        Self { span, is_inherited, store, is_busy: false }
+    }
+
+    /// The blocks whose rows are sound. Release 0.4.0 wrote none for a rewind, and its pruning took some saved deposits off their lists.
+    /// If either can have happened, all blocks are read again.
+    fn sound_span(&self, chain: &Chain) -> Option<Span> {
+        let is_faulty = || chain.has_undone_any_credit() || spends::has_unbooked(&*self.store);
+        self.span.map(|it| if self.is_inherited && is_faulty() { Span { unread: it.last, ..it } } else { it })
+    }
+
+    fn set_span(&mut self, span: Span) {
+        SPAN.put(&*self.store, &(), &span);
+        REWINDS_READ.put(&*self.store, &(), &span.last);
+        (self.span, self.is_inherited) = (Some(span), false);
     }
 
     /// Reads some more sealed blocks: first the new ones, and then those old ones that the chain holds.
     pub(crate) fn follow(&mut self, chain: &Chain, records: &Records) {
         let sealed = chain.sealed().height;
-        let mut span = self.span.unwrap_or(Span { unread: sealed, last: sealed, released: Height::ZERO });
-        let (mut work, mut is_news) = (0, self.span.is_none());
+        let mut span =
+            self.sound_span(chain).unwrap_or(Span { unread: sealed, last: sealed, released: Height::ZERO });
+        let (mut work, mut is_news) = (0, self.span.is_none() || self.is_inherited);
         while work < RECORDS_PER_STEP {
             let height = if span.last < sealed { span.last.next() } else { span.unread };
             if height == Height::ZERO || (height <= span.last && Some(height) <= chain.pruned_height()) {
@@ -101,12 +162,12 @@ impl Credits {
             work += 8 + named;
         }
         if is_news {
-            SPAN.put(&*self.store, &(), &span);
+            self.set_span(span);
         }
         (self.span, self.is_busy) = (Some(span), work >= RECORDS_PER_STEP);
     }
 
-    /// Returns how many credits and sightings it has.
+    /// Returns how many credits, undone credits and sightings it has.
     fn add_block(
         &self,
         chain: &Chain,
@@ -131,44 +192,38 @@ impl Credits {
                 span.released = span.released.max(height);
             }
         }
-        for (record, credit) in (0..).zip(&body.credits) {
-            let Some(payment) = credit.payment else { continue };
-            let saved = Saved {
-                account: credit.account,
-                height,
-                record,
-                payment,
-                is_repeat: chain.is_repeat(credit, height),
-                amount: credit.amount,
-                repaid: chain.repaid_in(credit, height),
-                output: credit.deposit,
-                arrived_at: credit.arrived_at.unwrap_or(credit.basalt_height),
-                earned_at: credit.basalt_height,
-            };
-            SAVED.put(store, &(saved.account.0, (height, record.into())), &saved);
-            if !saved.is_repeat {
-                FIRST.put(
-                    store,
-                    &(output_key(payment.outpoint), saved.account.0),
-                    &(saved.account, height, record),
-                );
-                records.list(
-                    saved.account,
-                    payment.address.map(|it| it.customer),
-                    saved.arrived_at,
-                    payment.outpoint,
-                );
-                pending::remove(store, saved.account, payment.outpoint);
+        for (record, credit) in (0..).zip(&body.credits).filter(|(_, it)| it.payment.is_some()) {
+            let (is_repeat, repaid) = (chain.is_repeat(credit, height), chain.repaid_in(credit, height));
+            Saved::new(credit, height, record, is_repeat, repaid).inspect(|it| self.add(it, records));
+        }
+        let undone = body.rewind.as_ref().map_or(&[][..], |it| &it.undone);
+        if !undone.is_empty() {
+            // These come after the block's credits in a feed. So a payment that it credits again at once is left out.
+            let again = BTreeSet::from_iter(body.credits.iter().map(|it| (it.origin(), it.account)));
+            let gone =
+                (FIRST_UNDONE..).zip(undone).filter(|(_, it)| !again.contains(&(it.origin(), it.account)));
+            for row in gone.filter_map(|(record, it)| Saved::new(it, height, record, false, Sats::ZERO)) {
+                UNDONE.put(store, &row.key(), &row);
             }
         }
-        body.credits.len() + sightings.len()
+        body.credits.len() + undone.len() + sightings.len()
+    }
+
+    fn add(&self, saved: &Saved, records: &Records) {
+        let (store, Saved { account, height, record, payment, arrived_at, .. }) = (&*self.store, *saved);
+        SAVED.put(store, &saved.key(), saved);
+        pending::remove(store, account, payment.outpoint);
+        if !saved.is_repeat {
+            FIRST.put(store, &(output_key(payment.outpoint), account.0), &(account, height, record));
+            records.list(account, payment.address.map(|it| it.customer), arrived_at, payment.outpoint);
+        }
     }
 
     /// Counts the blocks up to `last` as unread, and adds their credits to `sieve`.
-    pub(crate) fn give_up(&mut self, last: Height, sieve: &mut Sieve) {
-        let Some(span) = &mut self.span else { return };
-        span.unread = span.unread.max(last);
-        SPAN.put(&*self.store, &(), span);
+    pub(crate) fn give_up(&mut self, chain: &Chain, last: Height, sieve: &mut Sieve) {
+        let Some(span) = self.sound_span(chain) else { return };
+        self.set_span(Span { unread: span.unread.max(last), ..span });
+        sieve.by_value(&UNDONE, move |undone| undone.height <= last);
         sieve.by_value(&SAVED, move |saved| saved.height <= last);
         sieve.by_value(&FIRST, move |(_, height, _)| height <= last);
     }
@@ -185,7 +240,7 @@ impl Credits {
 
     /// The newest old block that it has yet to read and that may name a payment, if there is one.
     pub(crate) fn unread(&self, chain: &Chain) -> Option<Height> {
-        let unread = self.span?.unread;
+        let unread = self.sound_span(chain)?.unread;
         (unread > Height::ZERO && chain.rules_at(unread).names_payments()).then_some(unread)
     }
 
@@ -216,12 +271,12 @@ impl Credits {
 
     /// Up to `limit` of an account's credits, from this place on.
     pub(crate) fn of_account(&self, account: Key, height: Height, record: u32, limit: usize) -> Vec<Saved> {
-        let from = (account.0, (height, u64::from(record)));
-        // A long scan would read on into other accounts for nothing.
-        let is_own = |it: &Saved| it.account == account;
-        let has_any = SAVED.scan(&*self.store, &from, 1).iter().any(is_own);
-        let rows = if has_any { SAVED.scan(&*self.store, &from, limit) } else { Vec::new() };
-        rows.into_iter().take_while(is_own).collect()
+        rows_of(&SAVED, &*self.store, account, (height, record), limit)
+    }
+
+    /// The same for its undone credits.
+    pub(crate) fn undone_of(&self, account: Key, height: Height, record: u32, limit: usize) -> Vec<Saved> {
+        rows_of(&UNDONE, &*self.store, account, (height, record), limit)
     }
 
     /// The first credit of each payment among the outputs of a transaction.
@@ -230,9 +285,34 @@ impl Credits {
     }
 }
 
+fn rows_of(
+    table: &Table<([u8; 32], (Height, u64)), Saved>,
+    store: &dyn Store,
+    account: Key,
+    (height, record): (Height, u32),
+    limit: usize,
+) -> Vec<Saved> {
+    let from = (account.0, (height, u64::from(record)));
+    // A long scan would read on into other accounts for nothing.
+    let is_own = |it: &Saved| it.account == account;
+    let has_any = table.scan(store, &from, 1).iter().any(is_own);
+    let rows = if has_any { table.scan(store, &from, limit) } else { Vec::new() };
+    rows.into_iter().take_while(is_own).collect()
+}
+
+/// Whether `store` has no credit of `account` in the block `from` or later.
+pub fn has_none_since(store: &dyn Store, account: Key, from: Height) -> bool {
+    rows_of(&SAVED, store, account, (from, 0), 1).is_empty()
+}
+
 /// The first sealed credit for `account`'s part of a payment.
 pub(crate) fn first(store: &dyn Store, payment: OutPoint, account: Key) -> Option<Saved> {
     at(store, FIRST.get(store, &(output_key(payment), account.0))?)
+}
+
+/// Whether a block after `last` holds the first credit of some account's part of `payment`.
+pub(crate) fn is_first_credited_after(store: &dyn Store, payment: OutputKey, last: Height) -> bool {
+    FIRST.under(store, payment).any(|(_, height, _)| height > last)
 }
 
 fn at(store: &dyn Store, (account, height, record): (Key, Height, u32)) -> Option<Saved> {

@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use books::basalt::BasaltBlock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use policy::view::announcement::MAX_POOLED;
 use primitives::{BasaltHeight, codec};
 use store::{SharedStore, Store, Table};
 
-use super::records::{self, Payment, Source, Spending};
+use super::records::{self, Payment};
 
 /// By number.
 const OPEN: Table<u64, Question> = Table::state("deposits/learnt-late");
@@ -101,18 +100,13 @@ impl LearntLate {
         }
     }
 
-    /// The payments that are spent, each with the height of the next block to [search](Self::search).
+    /// The payments that are spent, each with the height of the next block to [search](Self::searched).
     pub(crate) fn missing(&self) -> impl Iterator<Item = (OutPoint, BasaltHeight)> {
         self.spent.values().map(|it| (it.outpoint, it.from))
     }
 
-    /// Returns their spends in a block of the best chain.
-    pub(crate) fn search(&mut self, block: &BasaltBlock, mined: Source) -> Vec<(OutPoint, Spending)> {
-        self.spent.values_mut().filter(|it| it.from == mined.height).for_each(|it| it.from = it.from.plus(1));
-        let spends = block
-            .transactions
-            .iter()
-            .flat_map(|tx| tx.inputs.iter().map(|&it| (it, Spending { by: tx.txid, mined })));
-        spends.filter(|&(input, _)| self.is_missing(input)).collect()
+    /// Notes that the best chain's block at `height` has been searched for their spends.
+    pub(crate) fn searched(&mut self, height: BasaltHeight) {
+        self.spent.values_mut().filter(|it| it.from == height).for_each(|it| it.from = height.plus(1));
     }
 }

@@ -28,6 +28,7 @@ pub mod released;
 mod rereads;
 mod sets;
 pub mod spenders;
+mod spends;
 pub mod status;
 mod timeouts;
 pub mod tracker;

@@ -11,6 +11,7 @@ use store::{SharedStore, Sieve, Table};
 
 use crate::coverage;
 use crate::credits::Credits;
+use crate::look_back::oldest_of_interest;
 use crate::offers::Offers;
 use crate::released::feed::Feed;
 use crate::released::hearsay::Teller;
@@ -40,7 +41,7 @@ pub struct DepositLog {
 }
 
 impl DepositLog {
-    pub fn open(store: SharedStore) -> Self {
+    pub fn open(store: SharedStore, tracker: &Tracker) -> Self {
         let read = READ.get(&*store, &()).unwrap_or_default();
         Self {
             read,
@@ -49,7 +50,7 @@ impl DepositLog {
             offers: Offers::default(),
             credits: Credits::open(store.clone()),
             released_feed: Feed::open(store.clone()),
-            rereads: Rereads::open(store.clone()),
+            rereads: Rereads::open(store.clone(), &tracker.records),
             store,
         }
     }
@@ -88,6 +89,7 @@ impl DepositLog {
             (self.read, records) = (block.height, records + 4 + block.watches.len() + block.sightings.len());
             READ.put(&*self.store, &(), &self.read);
         }
+        self.rereads.before_snapshot.take_claims(books, &tracker.records);
         self.rereads.before_snapshot.has_addresses = self.has_indexed(chain, tracker);
     }
 
@@ -99,9 +101,11 @@ impl DepositLog {
         books: &Books,
         tracker: &Tracker,
     ) {
-        self.rereads.before_snapshot.block_connected(&block, books, chain);
+        self.rereads.before_snapshot.block_connected(&block, books, chain, &tracker.records);
         self.rereads.block_connected(block, books, tracker);
-        self.rereads.look_back.prune(chain.sealed_header().basalt_height.min(books.height()));
+        // A watch may still be waiting for any later seal.
+        let sealed = chain.sealed_header().basalt_height.min(books.height());
+        self.rereads.look_back.prune(oldest_of_interest(chain, books, sealed));
         for height in tracker.sightings.blocks_naming(books.height()) {
             let sightings = chain.address_records(height.minus(1)).take(1).flat_map(|block| block.sightings);
             for sighting in sightings.filter(|it| it.height == books.height()) {
@@ -116,10 +120,17 @@ impl DepositLog {
     }
 
     /// Adds to `sieve` the deposits that the blocks up to `last` have credited. The log of credits is kept from `first_credit` on.
-    pub fn give_up(&mut self, last: &Header, first_credit: u64, tracker: &Tracker, sieve: &mut Sieve) {
-        self.credits.give_up(last.height, sieve);
-        self.rereads.before_snapshot.skip();
-        tracker.records.give_up(last.basalt_height, first_credit, sieve);
+    pub fn give_up(
+        &mut self,
+        chain: &Chain,
+        last: &Header,
+        first_credit: u64,
+        tracker: &Tracker,
+        sieve: &mut Sieve,
+    ) {
+        self.credits.give_up(chain, last.height, sieve);
+        self.rereads.before_snapshot.give_up(last.basalt_height, &tracker.records);
+        tracker.records.give_up(last, first_credit, sieve);
     }
 
     /// Whether it has derived the addresses of every sealed watch.

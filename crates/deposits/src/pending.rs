@@ -39,3 +39,9 @@ pub(crate) fn of(store: &dyn Store, account: Key, from: Option<OutPoint>) -> imp
     let rows = store::rows_from(store, UNCREDITED.name(), from);
     rows.take_while(move |(key, _)| key.starts_with(&account.0)).filter_map(output_at_end)
 }
+
+/// Those of every account.
+pub(crate) fn all(store: &dyn Store) -> impl Iterator<Item = (Key, OutPoint)> {
+    let rows = store::rows_from(store, UNCREDITED.name(), Vec::new());
+    rows.filter_map(|row| Some((Key(*row.0.first_chunk()?), output_at_end(row)?)))
+}

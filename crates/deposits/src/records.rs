@@ -11,13 +11,13 @@ use bitcoin::{BlockHash, OutPoint, Txid};
 use books::follower::Follower;
 use books::ledger::Books;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::Credit;
+use chain::{Credit, Header};
 use policy::tx::deposit::Deposit;
 use policy::view::announcement::Announcement;
-use primitives::{BasaltHeight, Digest, Key, Sats, codec};
+use primitives::{BasaltHeight, Digest, Height, Key, Sats, codec};
 use store::{SharedStore, Sieve, Store, Table};
 
-use crate::pending;
+use crate::{credits, pending, spenders, spends};
 
 /// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
 pub(crate) const HASHES: Table<u64, [u8; 32]> = Table::state("deposits/hashes");
@@ -60,7 +60,7 @@ const MOST_ROWS: usize = 16_384;
 pub(crate) const ORDER_BITS: u32 = 28;
 
 /// A place in an account's list, which is the same at every node. Two outputs of one block seldom share one.
-fn position(height: BasaltHeight, outpoint: OutPoint) -> u64 {
+pub(crate) fn position(height: BasaltHeight, outpoint: OutPoint) -> u64 {
     let [a, b, c, d, ..] = outpoint.txid.to_byte_array();
     let order = u32::from_le_bytes([a, b, c, d]).wrapping_add(outpoint.vout) % (1 << ORDER_BITS);
     u64::from(height.0) << ORDER_BITS | u64::from(order)
@@ -188,10 +188,11 @@ impl Records {
         Self { store }
     }
 
-    /// Adds to `sieve` the deposits that had ended by the height `last`, and the credits below the number `first_credit`.
+    /// Adds to `sieve` the deposits that had ended by the block `last`, and the credits below the number `first_credit`.
     ///
     /// One that still waits for its forward or its credit stays, however old it is.
-    pub(crate) fn give_up(&self, last: BasaltHeight, first_credit: u64, sieve: &mut Sieve) {
+    pub(crate) fn give_up(&self, last: &Header, first_credit: u64, sieve: &mut Sieve) {
+        let (last_block, last) = (last.height, last.basalt_height);
         let rows = self.store.snapshot();
         sieve.by_value(
             &PAYMENTS,
@@ -204,9 +205,19 @@ impl Records {
         sieve.by_value(&ARRIVALS, move |Arrival { deposit, account, mined, .. }| {
             mined.height <= last && account.is_none_or(|it| !pending::has(&*rows, it, deposit))
         });
-        sieve.by_value(&BY_ACCOUNT, move |(_, (position, _))| position >> ORDER_BITS <= last.0.into());
+        let rows = self.store.snapshot();
+        sieve.by_value(&BY_ACCOUNT, move |(_, (position, deposit))| {
+            position >> ORDER_BITS <= last.0.into() && !outlasts(&*rows, deposit, last_block)
+        });
+        spends::give_up(last, sieve);
         sieve.by_value(&CREDIT_NUMBERS, move |number| number < first_credit);
         sieve.below(&CHANGED, &last.0.into());
+    }
+
+    /// The height of the oldest block of which it still has the changes.
+    pub(crate) fn oldest_connected(&self) -> Option<BasaltHeight> {
+        let (key, _) = store::rows_from(&*self.store, CHANGED.name(), Vec::new()).next()?;
+        Some(BasaltHeight(u32::from_be_bytes(*key.last_chunk()?)))
     }
 
     /// The block at `height` on the best chain.
@@ -332,6 +343,17 @@ impl Records {
             outpoint: OutPoint::new(Txid::from_byte_array(txid), vout as u32),
         })
     }
+}
+
+/// Whether a node that prunes the blocks up to `last` still knows `deposit`. It must then stay in its lists, or those would lack it once
+/// the node has stopped pruning.
+fn outlasts(store: &dyn Store, deposit: OutputKey, last: Height) -> bool {
+    let outpoint = OutPoint::new(Txid::from_byte_array(deposit.0), deposit.1 as u32);
+    let paid = PAYMENTS.get(store, &deposit).map(|it| it.announcement.deposit.account);
+    let mut accounts = paid.into_iter().chain(ARRIVALS.under(store, deposit).filter_map(|it| it.account));
+    credits::is_first_credited_after(store, deposit, last)
+        || spenders::has_reclaim(store, deposit)
+        || accounts.any(|account| pending::has(store, account, outpoint))
 }
 
 /// Whether `store` has `block` at `height`, and no deposit of `account` has changed there or above, on any branch.

@@ -5,17 +5,18 @@
 
 use std::sync::Arc;
 
-use books::basalt::{BasaltBlock, Request};
+use books::basalt::{Answer, BasaltBlock, Failure, Request};
 use books::ledger::Books;
 use books::timeouts::BLOCK_RETRY_AFTER;
+use chain::Chain;
 use primitives::{Millis, Timer};
 use store::SharedStore;
 
 use crate::before_snapshot::BeforeSnapshot;
 use crate::look_back::LookBack;
-use crate::records::Source;
+use crate::records::{Records, Source};
 use crate::released::judge::{Case, Judge};
-use crate::tracker::Tracker;
+use crate::tracker::{Occasion, Tracker};
 
 const TURNS: u8 = 3 + Judge::TURNS;
 
@@ -39,11 +40,11 @@ pub struct Rereads {
 }
 
 impl Rereads {
-    pub(crate) fn open(store: SharedStore) -> Self {
+    pub(crate) fn open(store: SharedStore, records: &Records) -> Self {
         let (at_hand, asked, turn, retry) = Default::default();
         Self {
             look_back: LookBack::open(store.clone()),
-            before_snapshot: BeforeSnapshot::open(store.clone()),
+            before_snapshot: BeforeSnapshot::open(store.clone(), records),
             judge: Judge::open(store),
             at_hand,
             asked,
@@ -59,7 +60,13 @@ impl Rereads {
     }
 
     /// Does what the block at hand allows, and returns the next request unless one is outstanding.
-    pub fn step(&mut self, books: &Books, tracker: &mut Tracker, now: Millis) -> Option<Request> {
+    pub fn step(
+        &mut self,
+        chain: &Chain,
+        books: &Books,
+        tracker: &mut Tracker,
+        now: Millis,
+    ) -> Option<Request> {
         if self.asked.is_some() || self.retry.is_running(now) {
             return None;
         }
@@ -72,9 +79,11 @@ impl Rereads {
                     .map(|(it, case)| (it, Purpose::Released(case))),
                 Some(0) => self
                     .look_back
-                    .step(&tracker.watchlist.sealed, books.height())
+                    .step(&tracker.watchlist.sealed, self.before_snapshot.unread(), books.height())
                     .map(|it| (it, Purpose::LookBack)),
-                Some(1) => self.before_snapshot.wanted(books).map(|it| (it, Purpose::BeforeSnapshot)),
+                Some(1) => {
+                    self.before_snapshot.wanted(chain, books, now).map(|it| (it, Purpose::BeforeSnapshot))
+                }
                 Some(_) => tracker.next_to_search(books).map(|it| (it, Purpose::MissedThefts)),
             };
             let Some((height, purpose)) = next else { continue };
@@ -91,16 +100,18 @@ impl Rereads {
     /// Takes Basalt's answer. There are no `books` while a deep reorg has them read anew.
     pub fn handle_block(
         &mut self,
-        block: Option<Arc<BasaltBlock>>,
+        block: Answer<Arc<BasaltBlock>>,
         books: Option<&Books>,
         tracker: &mut Tracker,
         now: Millis,
     ) {
         let Some((source, purpose)) = self.asked.take() else { return };
-        let Some(block) = block.filter(|it| it.hash == source.block) else {
-            match purpose {
-                Purpose::Released(Case::Sealed(_)) => self.judge.pass_over(source.height),
-                Purpose::BeforeSnapshot => self.before_snapshot.note_failure(),
+        let is_gone = matches!(block, Err(Failure::Gone));
+        let Some(block) = block.ok().filter(|it| it.hash == source.block) else {
+            match (purpose, books) {
+                (Purpose::Released(Case::Sealed(_)), _) => self.judge.pass_over(source.height),
+                (Purpose::BeforeSnapshot, _) if is_gone => self.before_snapshot.note_gone(now),
+                (Purpose::LookBack, Some(books)) if is_gone => self.look_back.note_gone(books.height()),
                 _ => {}
             }
             return self.retry.start(now, BLOCK_RETRY_AFTER);
@@ -122,17 +133,17 @@ impl Rereads {
     ) {
         match purpose {
             Purpose::LookBack => {
-                tracker.look_back(books, block, source);
+                tracker.read_block(books, block, source, Occasion::NewAddresses);
                 self.look_back.searched(source.height, block, &tracker.watchlist.sealed);
             }
             Purpose::BeforeSnapshot => {
-                self.before_snapshot.read(block, source, books, tracker);
+                tracker.read_block(books, block, source, Occasion::Unbooked);
+                self.before_snapshot.searched(source.height, block);
                 self.look_back.searched(source.height, block, &tracker.watchlist.sealed);
             }
             Purpose::MissedThefts => {
-                for (outpoint, spending) in tracker.learnt_late.search(block, source) {
-                    tracker.learn_spend(books, outpoint, spending);
-                }
+                tracker.read_block(books, block, source, Occasion::MissingSpend);
+                tracker.learnt_late.searched(source.height);
             }
             Purpose::Released(case) => self.judge.read(block, source, case, books, tracker, now),
         }

@@ -1,4 +1,4 @@
-//! Which payments their owners have taken back. Any other spend that is not a forward is a theft.
+//! Which payments their owners have taken back, which tells a reclaim from a [theft](crate::spends).
 //!
 //! Only the witness shows a reclaim, and blocks are read without their witnesses. So a block that may hold one is fetched again, whole.
 //! The witness names the account and the vault, so a node finds every reclaim, even if it never watched the address.
@@ -12,7 +12,7 @@ use books::coins::Address;
 use books::timeouts;
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{BasaltHeight, Key, Millis, Sats, Timer, codec};
-use store::{SharedStore, Table};
+use store::{SharedStore, Store, Table};
 use vault::DepositAddress;
 
 use super::records::{OutputKey, Records, Source, Spending, output_key};
@@ -25,7 +25,7 @@ const UNREAD: Table<u64, Source> = Table::state("deposits/unread-spends");
 const RECLAIMS: Table<OutputKey, Reclaim> = Table::index("deposits/reclaims");
 /// What each reclaimed payment had paid. A reclaim that an earlier release stored has no row.
 const AMOUNTS: Table<OutputKey, Sats> = Table::index("deposits/reclaimed-amounts");
-/// The spends that were found after their blocks, by a search or from a sighting.
+/// The spends that sightings have shown, and those that earlier releases found after their blocks.
 const SIGHTED: Table<OutputKey, Spending> = Table::state("deposits/sighted-spends");
 
 /// More than the outputs of a standard transaction.
@@ -49,7 +49,14 @@ pub struct Spenders {
     unread: BTreeMap<BasaltHeight, Source>,
     /// The block that Basalt has been asked for.
     asked: Option<Source>,
+    /// The search for the next one begins at this height, so that a block which the server has pruned holds up no other.
+    turn: BasaltHeight,
     retry: Timer,
+}
+
+/// Whether `deposit` has been reclaimed, on any branch.
+pub(crate) fn has_reclaim(store: &dyn Store, deposit: OutputKey) -> bool {
+    RECLAIMS.get(store, &deposit).is_some()
 }
 
 impl Spenders {
@@ -60,6 +67,7 @@ impl Spenders {
             store,
             unread,
             asked: None,
+            turn: BasaltHeight::ZERO,
             retry: Timer::default(),
         }
     }
@@ -109,9 +117,9 @@ impl Spenders {
     /// The next request, unless one is outstanding. A block that a reorg has undone is dropped.
     pub fn ask(&mut self, now: Millis, is_on_best_chain: impl Fn(Source) -> bool) -> Option<Request> {
         while self.asked.is_none() && !self.retry.is_running(now) {
-            let block = *self.unread.values().next()?;
+            let (_, &block) = self.unread.range(self.turn..).chain(&self.unread).next()?;
             if is_on_best_chain(block) {
-                self.asked = Some(block);
+                (self.asked, self.turn) = (Some(block), block.height.plus(1));
                 return Some(Request::Witnesses(block.height));
             }
             self.remove(block);

@@ -12,14 +12,29 @@ use primitives::{BasaltHeight, Epoch, Key, Sats};
 use store::SharedStore;
 
 use crate::learnt_late::LearntLate;
+use crate::pending;
 use crate::records::{Payment, Reading, Records, Source, Spending};
 use crate::released::sightings::Sightings;
 use crate::released::undone::Undone;
 use crate::sets::Sets;
 use crate::spenders::Spenders;
+use crate::spends::{self, Form};
 use crate::unread::{self, Output, Unread};
 use crate::waiting::Waiting;
 use crate::watchlist::Watchlist;
+
+/// Why a block is read.
+#[derive(Clone, Copy)]
+pub(crate) enum Occasion<'a> {
+    /// The books have just connected it, and made these entries.
+    Connected(&'a Entries),
+    /// They never will, and the [search](crate::before_snapshot) has reached it.
+    Unbooked,
+    /// It pays addresses that were not watched when it was last read.
+    NewAddresses,
+    /// It may spend a payment that was [learnt of late](crate::learnt_late).
+    MissingSpend,
+}
 
 pub struct Tracker {
     pub store: SharedStore,
@@ -66,26 +81,95 @@ impl Tracker {
         entries: &Entries,
         forwards: impl Fn(Epoch) -> bool,
     ) {
-        // This block may spend the payments of the last.
-        self.record_unread(books, usize::MAX);
         let source = Source { height: books.height(), block: block.hash };
+        self.record_unread(books, usize::MAX);
         // This block may replace a buried one. The payments that it had forwarded were closed, and must be announced again.
         for txid in self.records.changed_at(source.height) {
             self.records.payments_of(txid).for_each(|payment| self.waiting.add(payment));
         }
-        let mut changed = BTreeSet::from_iter(self.records.add_arrivals(source, block, entries));
-        if !self.watchlist.is_empty() || self.records.has_payments() {
-            block.transactions.iter().for_each(|tx| self.read(source, tx, &mut changed));
-            let outputs = unread::outputs_of(block, source, &self.watchlist);
-            changed.extend(outputs.iter().map(|it| it.outpoint.txid));
-            self.unread.begin(Reading { mined: source, is_late: false }, outputs);
-            self.record_unread(books, unread::FIRST_PART);
-        }
+        let changed = self.read_block(books, block, source, Occasion::Connected(entries));
         self.records.add_block(source, changed);
-        if block.transactions.iter().any(|tx| tx.may_reclaim) {
-            self.spenders.add(source);
-        }
         self.waiting.block_connected(books, &self.records, forwards);
+    }
+
+    /// Records the arrivals, the spends and the payments in a block of the best chain, and returns the transactions whose deposits it changes.
+    pub(crate) fn read_block(
+        &mut self,
+        books: &Books,
+        block: &BasaltBlock,
+        mined: Source,
+        occasion: Occasion,
+    ) -> BTreeSet<Txid> {
+        // This block may spend the payments of the last.
+        self.record_unread(books, usize::MAX);
+        let mut changed = BTreeSet::from_iter(match occasion {
+            Occasion::Connected(entries) => self.records.add_arrivals(mined, block, entries),
+            Occasion::Unbooked => self.records.add_inherited_arrivals(mined),
+            Occasion::NewAddresses | Occasion::MissingSpend => Vec::new(),
+        });
+        let is_late = !matches!(occasion, Occasion::Connected(_));
+        if matches!(occasion, Occasion::Connected(_) | Occasion::Unbooked)
+            && block.transactions.iter().any(|tx| tx.may_reclaim)
+        {
+            self.spenders.add(mined);
+        }
+        if !is_late && self.watchlist.is_empty() && !self.records.has_payments() {
+            return changed;
+        }
+        let outputs = match occasion {
+            Occasion::MissingSpend => Vec::new(),
+            _ => unread::outputs_of(block, mined, &self.watchlist),
+        };
+        let spent_at_once =
+            BTreeSet::from_iter(outputs.iter().filter(|it| it.spent.is_some()).map(|it| it.outpoint));
+        let is_unbooked = is_late && Some(mined.height) <= self.records.unbooked();
+        for tx in &block.transactions {
+            let is_old_forward = is_unbooked && spends::has_form_of_forward(tx, books);
+            let mut payments = self.read_spends(tx, mined, is_old_forward, &spent_at_once);
+            if is_late {
+                payments.retain(|it| self.records.is_on_best_chain(books, it.mined));
+                payments.into_iter().for_each(|payment| self.track(books, payment));
+                continue;
+            }
+            // A payment that was announced need not be at a watched address.
+            let announced = self.waiting.of_transaction(tx.txid);
+            payments.extend(announced.map(|announcement| Payment { announcement, mined, spent: None }));
+            for payment in payments {
+                self.add(payment);
+                changed.insert(payment.announcement.deposit.outpoint.txid);
+            }
+        }
+        changed.extend(outputs.iter().map(|it| it.outpoint.txid));
+        self.unread.begin(Reading { mined, is_late }, outputs);
+        self.record_unread(books, unread::FIRST_PART);
+        changed
+    }
+
+    /// Stores what the spends in `tx` were, and returns the known payments that it spends. `new` are those of its own block.
+    ///
+    /// If it `is_old_forward`, of an unbooked block, every input after the connector gets a row, since a later watch may lead to any.
+    fn read_spends(
+        &self,
+        tx: &BasaltTx,
+        mined: Source,
+        is_old_forward: bool,
+        new: &BTreeSet<OutPoint>,
+    ) -> Vec<Payment> {
+        let (spending, mut spent) = (Spending { by: tx.txid, mined }, Vec::new());
+        for (place, &input) in tx.inputs.iter().enumerate() {
+            let known = self.records.payment(input);
+            let has_no_arrival = match known {
+                Some(payment) => !self.records.is_forward(&payment, spending),
+                None => new.contains(&input),
+            };
+            if is_old_forward && place > 0 {
+                self.records.add_spend(input, spending, Form::Forward);
+            } else if has_no_arrival {
+                self.records.add_spend(input, spending, Form::Other);
+            }
+            spent.extend(known.map(|payment| Payment { spent: Some(spending), ..payment }));
+        }
+        spent
     }
 
     /// Whether it has yet to decide which payments wait after the newest block.
@@ -98,14 +182,6 @@ impl Tracker {
         if !self.is_reading() {
             self.waiting.review(books, &self.records, forwards);
         }
-    }
-
-    /// Searches a block of the best chain again, for addresses that were not watched when it came.
-    pub(crate) fn look_back(&mut self, books: &Books, block: &BasaltBlock, mined: Source) {
-        self.record_unread(books, usize::MAX);
-        self.unread
-            .begin(Reading { mined, is_late: true }, unread::outputs_of(block, mined, &self.watchlist));
-        self.record_unread(books, unread::FIRST_PART);
     }
 
     /// Whether it has yet to record some payments of a block.
@@ -135,28 +211,21 @@ impl Tracker {
         self.waiting.add(payment);
     }
 
-    /// Records what `tx` does to the payments that are known already.
-    fn read(&mut self, mined: Source, tx: &BasaltTx, changed: &mut BTreeSet<Txid>) {
-        let spent = tx.inputs.iter().filter_map(|&input| self.records.payment(input));
-        let spent = spent.map(|payment| Payment { spent: Some(Spending { by: tx.txid, mined }), ..payment });
-        // A payment that was announced need not be at a watched address.
-        let paid = self.waiting.of_transaction(tx.txid).map(|announcement| Payment {
-            announcement,
-            mined,
-            spent: None,
-        });
-        for payment in Vec::from_iter(spent.chain(paid)) {
-            self.add(payment);
-            changed.insert(payment.announcement.deposit.outpoint.txid);
-        }
-    }
-
     /// Takes on a payment of the best chain whose block has been read already.
     pub fn track(&mut self, books: &Books, payment: Payment) {
         let deposit = payment.announcement.deposit;
         let known = self.records.payment(deposit.outpoint).filter(|it| it.mined == payment.mined);
         let payment = known.unwrap_or(payment);
         let payment = Payment { spent: self.spending(books, &payment), ..payment };
+        if payment.spent.is_some_and(|it| self.is_forward_without_arrival(&payment, it)) {
+            // Its credit says all that there is to say. If it has a row, this node had taken it for unspent or stolen.
+            if known.is_some() {
+                self.records.put_payment(&payment);
+                pending::remove(&*self.store, deposit.account, deposit.outpoint);
+                self.waiting.close(deposit.outpoint);
+            }
+            return;
+        }
         if known == Some(payment) && payment.spent.is_some() {
             return;
         }
@@ -200,7 +269,7 @@ impl Tracker {
         self.payment(books, outpoint).is_some_and(|it| self.spending(books, &it).is_none())
     }
 
-    /// Takes on a spend of a payment that was found after its block.
+    /// Takes on a spend that a sighting has shown.
     pub(crate) fn learn_spend(&mut self, books: &Books, outpoint: OutPoint, spending: Spending) {
         self.spenders.add_sighted(outpoint, spending);
         if let Some(payment) = self.payment(books, outpoint) {
@@ -233,6 +302,7 @@ impl Tracker {
             .spent
             .filter(counts)
             .or_else(|| self.forward_of(books, deposit.outpoint, deposit.account))
+            .or_else(|| self.records.spend_of(deposit.outpoint).map(|(it, _)| it).filter(counts))
             .or_else(|| self.spenders.of(deposit.outpoint).find(counts))
     }
 

@@ -11,8 +11,17 @@ use crate::{credits, pending};
 impl Records {
     pub(crate) fn add_payment(&self, payment: &Payment) {
         let deposit = payment.announcement.deposit;
-        PAYMENTS.put(&*self.store, &output_key(deposit.outpoint), payment);
+        self.put_payment(payment);
         note_if_uncredited(&*self.store, deposit.account, deposit.outpoint);
+        self.list_payment(payment);
+    }
+
+    pub(crate) fn put_payment(&self, payment: &Payment) {
+        PAYMENTS.put(&*self.store, &output_key(payment.announcement.deposit.outpoint), payment);
+    }
+
+    fn list_payment(&self, payment: &Payment) {
+        let deposit = payment.announcement.deposit;
         self.list(deposit.account, Some(deposit.customer), payment.mined.height, deposit.outpoint);
         if let Some(spending) = payment.spent {
             self.add_to_account(deposit.account, spending.mined.height, deposit.outpoint);
@@ -22,13 +31,25 @@ impl Records {
     pub(crate) fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {
         ARRIVALS.put(&*self.store, &arrival.key(), arrival);
         let Some(account) = arrival.account else { return };
-        let customer = arrival.payment.and_then(|it| it.address).map(|it| it.customer);
-        self.list(account, customer, arrival.mined.height, arrival.deposit);
-        if customer.is_some() {
+        self.list_arrival(account, arrival);
+        if arrival.payment.is_some_and(|it| it.address.is_some()) {
             note_if_uncredited(&*self.store, account, arrival.deposit);
         } else {
             // Any deposit with a memo may have had a released credit before a reorg.
             note_share(&*self.store, arrival, may_be_credited);
+        }
+    }
+
+    fn list_arrival(&self, account: Key, arrival: &Arrival) {
+        let customer = arrival.payment.and_then(|it| it.address).map(|it| it.customer);
+        self.list(account, customer, arrival.mined.height, arrival.deposit);
+    }
+
+    /// Gives every deposit without a credit its rows in the lists again.
+    pub(crate) fn list_uncredited(&self) {
+        for (account, deposit) in Vec::from_iter(pending::all(&*self.store)) {
+            self.payment(deposit).iter().for_each(|it| self.list_payment(it));
+            self.arrivals(deposit, account).iter().for_each(|it| self.list_arrival(account, it));
         }
     }
 

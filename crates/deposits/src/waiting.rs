@@ -79,11 +79,19 @@ impl Waiting {
 
     /// The same between blocks.
     pub(super) fn add_late(&mut self, payment: Payment, books: &Books, records: &Records) {
-        if !is_done(&payment, books, &mut records.best_chain(books), &self.stopped) {
-            self.add(payment);
-            if self.loaded.len() >= 2 * MAX_LOADED {
-                self.trim(books, records, |_| true);
-            }
+        if is_done(&payment, books, &mut records.best_chain(books), &self.stopped) {
+            return self.close(payment.announcement.deposit.outpoint);
+        }
+        self.add(payment);
+        if self.loaded.len() >= 2 * MAX_LOADED {
+            self.trim(books, records, |_| true);
+        }
+    }
+
+    pub(super) fn close(&mut self, outpoint: OutPoint) {
+        let key = output_key(outpoint);
+        if self.loaded.remove(&outpoint).is_some() || OPEN.get(&*self.store, &key).is_some() {
+            OPEN.remove(&*self.store, &key);
         }
     }
 

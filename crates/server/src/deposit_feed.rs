@@ -2,12 +2,14 @@
 //!
 //! It works in rounds, a page at a time. A round reads what Basalt's newest blocks have changed, and then every other deposit that is not
 //! final. The first reads the whole account. So no number of payments can hide another, although they can delay its events.
+//! Each page also reads on in the log of sealed credits. A deposit that such a credit names is reported as saved from there alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use api::{BlockRef, Deposit, DepositCause, DepositState, MAX_PAGE, Status};
 use bitcoin::{BlockHash, OutPoint, Txid};
-use primitives::{BasaltHeight, Bech32Key, Epoch, Key, Sats};
+use deposits::status::saved::LogPlace;
+use primitives::{BasaltHeight, Bech32Key, Epoch, Height, Key, Sats};
 
 /// What one followed deposit takes, in maps that are two thirds full.
 const DEPOSIT_BYTES: usize = (2 * size_of::<OutPoint>() + size_of::<Reported>()) * 3 / 2;
@@ -20,6 +22,8 @@ pub(crate) struct DepositFeed {
     reported: BTreeMap<OutPoint, Reported>,
     /// The changes below this block have been read, unless a reorg has replaced it.
     mark: Option<Mark>,
+    /// The credits before this place have been read.
+    place: Option<LogPlace>,
     round: Option<Round>,
     /// Basalt's height, the tip and the sealed block in the last status.
     read_at: Option<(Option<BasaltHeight>, BlockRef, BlockRef)>,
@@ -44,9 +48,18 @@ struct Round {
 
 /// What to read next.
 #[derive(Clone)]
-pub(crate) enum Query {
+pub(crate) struct Query {
+    pub(crate) first: BasaltHeight,
+    /// It is unknown until the first answer.
+    pub(crate) place: Option<LogPlace>,
+    pub(crate) part: Part,
+}
+
+/// What to read of this node's own view.
+#[derive(Clone)]
+pub(crate) enum Part {
     /// A page of the changes since `mark`, or since `first` if that block is no longer on the best chain.
-    Changes { first: BasaltHeight, mark: Option<Mark>, from: Option<u64> },
+    Changes { mark: Option<Mark>, from: Option<u64> },
     /// Those of these that are still mined.
     Outputs(Vec<OutPoint>),
 }
@@ -54,10 +67,17 @@ pub(crate) enum Query {
 pub(crate) struct Answer {
     /// Newest first, each with the height of its last change.
     pub(crate) deposits: Vec<(BasaltHeight, Deposit)>,
+    /// Those that were asked for and that a sealed credit names. The log brings them, with this answer or a later one.
+    pub(crate) in_log: Vec<OutPoint>,
     pub(crate) next: Option<u64>,
     /// Whether the query had a mark that is still on the best chain.
     pub(crate) has_mark: bool,
     pub(crate) buried: Mark,
+    /// The next deposits in the log, oldest first.
+    pub(crate) saved: Vec<Deposit>,
+    /// The place after them.
+    pub(crate) place: LogPlace,
+    pub(crate) has_more_saved: bool,
 }
 
 /// Enough of a deposit to notice that it has changed, and to say that it is undone.
@@ -75,8 +95,8 @@ struct Reported {
 
 impl DepositFeed {
     pub(crate) fn new(account: Key, first: BasaltHeight) -> Self {
-        let (reported, mark, round, read_at) = Default::default();
-        Self { account, first, reported, mark, round, read_at, is_round_due: true }
+        let (reported, mark, place, round, read_at) = Default::default();
+        Self { account, first, reported, mark, place, round, read_at, is_round_due: true }
     }
 
     pub(crate) fn handle_status(&mut self, status: &Status) {
@@ -84,9 +104,10 @@ impl DepositFeed {
         self.is_round_due |= std::mem::replace(&mut self.read_at, at) != at;
     }
 
-    /// The next round's mark, if that round has nothing to read but the changes since.
-    pub(crate) fn quiet_since(&self) -> Option<Mark> {
-        self.mark.filter(|_| self.round.is_none() && self.reported.values().all(|it| it.is_final))
+    /// The next round's mark and its first block of credits, if that round has nothing to read but the changes since.
+    pub(crate) fn quiet_since(&self) -> Option<(Mark, Height)> {
+        let is_quiet = self.round.is_none() && self.reported.values().all(|it| it.is_final);
+        self.mark.zip(self.place.map(|it| it.height)).filter(|_| is_quiet)
     }
 
     /// There are no such changes.
@@ -95,19 +116,20 @@ impl DepositFeed {
     }
 
     pub(crate) fn query(&self) -> Option<Query> {
-        let changes = |from| Query::Changes { first: self.first, mark: self.mark, from };
-        match &self.round {
-            None => self.is_round_due.then(|| changes(None)),
-            Some(Round { next: Some(next), .. }) => Some(changes(Some(*next))),
-            Some(round) => Some(Query::Outputs(round.unread.iter().take(MAX_PAGE).copied().collect())),
-        }
+        let changes = |from| Part::Changes { mark: self.mark, from };
+        let part = match &self.round {
+            None => self.is_round_due.then(|| changes(None))?,
+            Some(Round { next: Some(next), .. }) => changes(Some(*next)),
+            Some(round) => Part::Outputs(round.unread.iter().take(MAX_PAGE).copied().collect()),
+        };
+        Some(Query { first: self.first, place: self.place, part })
     }
 
     /// Takes the answer to the last [query](Self::query), and returns the deposits that have changed.
     pub(crate) fn update(
         &mut self,
         query: Query,
-        Answer { deposits, next, has_mark, buried }: Answer,
+        Answer { deposits, in_log, next, has_mark, buried, saved, place, has_more_saved }: Answer,
     ) -> Vec<Deposit> {
         let mut round = self.round.take().unwrap_or_else(|| {
             self.is_round_due = false;
@@ -119,7 +141,8 @@ impl DepositFeed {
                 .map(|(&outpoint, _)| outpoint);
             Round { buried, next, unread: unread.collect() }
         });
-        round.next = next;
+        (round.next, self.place) = (next, Some(place));
+        in_log.iter().for_each(|it| _ = round.unread.remove(it));
         let mut changed = Vec::new();
         for (changed_at, deposit) in deposits.into_iter().rev() {
             let (outpoint, now) =
@@ -129,11 +152,17 @@ impl DepositFeed {
             changed.extend(before.is_none_or(|it| it.news() != now.news()).then_some(deposit));
             self.reported.extend(now.is_needed_after(round.buried).then_some((outpoint, now)));
         }
-        if let Query::Outputs(asked) = query {
+        for deposit in saved {
+            let outpoint = OutPoint::new(deposit.txid, deposit.vout);
+            round.unread.remove(&outpoint);
+            self.reported.remove(&outpoint);
+            changed.push(deposit);
+        }
+        if let Part::Outputs(asked) = query.part {
             let undone = asked.into_iter().filter(|outpoint| round.unread.remove(outpoint));
             changed.extend(undone.filter_map(|it| Some(self.reported.remove(&it)?.undone(it, self.account))));
         }
-        if round.next.is_some() || !round.unread.is_empty() {
+        if round.next.is_some() || !round.unread.is_empty() || has_more_saved {
             self.round = Some(round);
         } else {
             self.reported.retain(|_, it| it.is_needed_after(round.buried));
@@ -213,6 +242,11 @@ mod tests {
 
     use super::*;
 
+    fn answer(deposits: Vec<(BasaltHeight, Deposit)>, has_mark: bool, buried: Mark) -> Answer {
+        let (in_log, next, saved, place, has_more_saved) = Default::default();
+        Answer { deposits, in_log, next, has_mark, buried, saved, place, has_more_saved }
+    }
+
     fn provisional(account: Key) -> Deposit {
         let (changed_at, is_final, provisional, paid, address, customer, heights) = Default::default();
         let summary = (DepositState::Lost, None, None);
@@ -228,8 +262,7 @@ mod tests {
         let reports = [true, true, false, false].map(|is_provisional| {
             feed.is_round_due = true;
             let deposits = vec![(height, Deposit { provisional: is_provisional, ..provisional(account) })];
-            let answer =
-                Answer { deposits, next: None, has_mark: true, buried: Mark { height, block: None } };
+            let answer = answer(deposits, true, Mark { height, block: None });
             feed.update(feed.query().unwrap(), answer).len()
         });
 
@@ -247,7 +280,7 @@ mod tests {
         let reports = [saved.clone(), saved, named, sighted].map(|deposit| {
             feed.is_round_due = true;
             let buried = Mark { height: BasaltHeight(20), block: None };
-            let answer = Answer { deposits: vec![(height, deposit)], next: None, has_mark: true, buried };
+            let answer = answer(vec![(height, deposit)], true, buried);
             (feed.update(feed.query().unwrap(), answer).len(), feed.quiet_since().is_none())
         });
 
@@ -262,12 +295,7 @@ mod tests {
         let reports = [4, 4, 8].map(BasaltHeight).map(|height| {
             feed.is_round_due = true;
             let deposits = vec![(height, Deposit { basalt_height: Some(height), ..provisional(account) })];
-            let answer = Answer {
-                deposits,
-                next: None,
-                has_mark: true,
-                buried: Mark { height: BasaltHeight(1), block: None },
-            };
+            let answer = answer(deposits, true, Mark { height: BasaltHeight(1), block: None });
             feed.update(feed.query().unwrap(), answer).len()
         });
 
@@ -290,14 +318,39 @@ mod tests {
             for _ in 0..2 {
                 feed.is_round_due = true;
                 while let Some(query) = feed.query() {
-                    let answer =
-                        Answer { deposits: std::mem::take(&mut mined), next: None, has_mark, buried };
+                    let answer = answer(std::mem::take(&mut mined), has_mark, buried);
                     told.extend(feed.update(query, answer).iter().map(|it| it.state));
                 }
             }
 
             assert_eq!(told, [state, DepositState::Unconfirmed]);
         }
+    }
+
+    #[test]
+    fn a_followed_deposit_that_is_saved_waits_for_the_log_and_is_reported_once() {
+        let (account, buried) = (Key([1; 32]), Mark { height: BasaltHeight(20), block: None });
+        let saved = Deposit { state: DepositState::Saved, is_final: true, ..provisional(account) };
+        let (mut feed, mut told) = (DepositFeed::new(account, BasaltHeight(0)), Vec::new());
+        let nothing = || answer(Vec::new(), true, buried);
+        let answers = [
+            answer(vec![(BasaltHeight(10), provisional(account))], true, buried),
+            Answer { has_more_saved: true, ..nothing() },
+            Answer { in_log: vec![OutPoint::null()], has_more_saved: true, ..nothing() },
+            Answer { saved: vec![saved], ..nothing() },
+            nothing(),
+        ];
+
+        for answer in answers {
+            feed.is_round_due = true;
+            told.push(Vec::from_iter(feed.update(feed.query().unwrap(), answer).iter().map(|it| it.state)));
+        }
+
+        assert_eq!(
+            told,
+            [vec![DepositState::Unconfirmed], vec![], vec![], vec![DepositState::Saved], vec![]]
+        );
+        assert!(feed.quiet_since().is_some());
     }
 
     #[test]
@@ -316,8 +369,7 @@ mod tests {
         let reports = [20, 21].map(|height| {
             feed.is_round_due = true;
             let buried = Mark { height: BasaltHeight(height), block: None };
-            let answer =
-                Answer { deposits: vec![(stolen_at, theft.clone()); 2], next: None, has_mark: true, buried };
+            let answer = answer(vec![(stolen_at, theft.clone()); 2], true, buried);
             feed.update(feed.query().unwrap(), answer).len()
         });
 

@@ -28,6 +28,9 @@ const STEP: usize = 500;
 const HEIGHT: Table<u64, Height> = Table::index("index/height");
 /// An index from before there were charges has its height under another key, so its blocks are all read again.
 const LAYOUT: u64 = 2;
+/// The last block whose credits can be found by their payments. Release 0.4.0 indexed only the outputs that paid the vault. Its blocks cannot
+/// be indexed anew under another layout, since each has moved the balances of the charges.
+const PAYMENTS_HEIGHT: Table<(), Height> = Table::index("index/payments-height");
 /// By position.
 const CHARGES: Table<u64, Charge> = Table::index("index/charges");
 /// By position.
@@ -98,6 +101,11 @@ impl Item {
     }
 }
 
+/// A block counts as one, and so does each of its items.
+fn work_of(Block { body, .. }: &Block) -> usize {
+    body.credits.len().saturating_add(body.requests.len()).saturating_add(1)
+}
+
 /// What a search can find, in tables of its own in the node's store.
 #[derive(Clone)]
 pub struct Index {
@@ -125,7 +133,8 @@ impl Index {
     /// Indexes a bounded part of what is missing, and says whether the index is now complete.
     pub fn step(&self, chain: &Chain, custody: &Custody) -> bool {
         let has_all_blocks = self.add_blocks(chain);
-        self.add_payouts(custody) && has_all_blocks
+        let has_all_payments = self.add_payments(chain);
+        self.add_payouts(custody) && has_all_blocks && has_all_payments
     }
 
     /// The last block that is indexed.
@@ -145,12 +154,43 @@ impl Index {
             && let Found(block) = chain.block_at(height.next())
         {
             height = height.next();
-            work = [work, 1, block.body.credits.len(), block.body.requests.len()].iter().sum();
+            work = work.saturating_add(work_of(&block));
             let charges = charges::of(&*self.store, &block, &chain.genesis().params);
+            if self.payments_height().next() == height {
+                self.add_payments_of(&block);
+            }
             self.add_block(block, charges);
             HEIGHT.put(&*self.store, &LAYOUT, &height);
         }
         height >= chain.sealed().height
+    }
+
+    fn payments_height(&self) -> Height {
+        PAYMENTS_HEIGHT.get(&*self.store, &()).unwrap_or_default()
+    }
+
+    /// Catches up with the blocks that were indexed without them.
+    fn add_payments(&self, chain: &Chain) -> bool {
+        let (indexed, mut work) = (self.height().unwrap_or_default(), 0_usize);
+        while self.payments_height() < indexed
+            && work < STEP
+            && let Found(block) = chain.block_at(self.payments_height().next())
+        {
+            work = work.saturating_add(work_of(&block));
+            self.add_payments_of(&block);
+        }
+        self.payments_height() >= indexed
+    }
+
+    fn add_payments_of(&self, Block { header, body, .. }: &Block) {
+        for (position, credit) in (first_position(header.height)..).zip(&body.credits) {
+            credit.payment.inspect(|it| self.add_match(deposit_term(it.outpoint.txid), position));
+        }
+        PAYMENTS_HEIGHT.put(&*self.store, &(), &header.height);
+    }
+
+    fn add_match(&self, term: Term, position: u64) {
+        MATCHES.put(&*self.store, &(term, position), &(term, position));
     }
 
     fn add_block(&self, Block { header, body, .. }: Block, charges: Vec<Charge>) {
@@ -158,9 +198,7 @@ impl Index {
             body.credits.into_iter().map(Item::Credit).chain(body.requests.into_iter().map(Item::Request));
         for ((position, item), charge) in (first_position(header.height)..).zip(items).zip(charges) {
             CHARGES.put(&*self.store, &position, &charge);
-            for term in item.terms() {
-                MATCHES.put(&*self.store, &(term, position), &(term, position));
-            }
+            item.terms().into_iter().for_each(|term| self.add_match(term, position));
             ITEMS.put(&*self.store, &position, &(header.height, item));
         }
     }
@@ -203,5 +241,35 @@ impl Index {
     pub(crate) fn item(&self, position: u64) -> Option<(Height, Item, Charge)> {
         let (height, item) = ITEMS.get(&*self.store, &position)?;
         Some((height, item, CHARGES.get(&*self.store, &position)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chain::testing::{Network, Setup, account};
+    use primitives::Sats;
+    use store::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn an_index_of_release_0_4_0_learns_its_credits_payments_and_keeps_its_balances() {
+        let genesis = chain::Genesis { version: chain::CHAIN_VERSION, ..Setup::default().genesis() };
+        let (mut net, store) = (Network::with(genesis), MemoryStore::shared());
+        let (mut chain, outpoint) = (net.chain(), bitcoin::OutPoint::null());
+        net.peg.deposit(account(1).key(), Sats(11_000));
+        net.peg.credits[0].payment = Some(chain::Payment { outpoint, paid: Sats(14_000), address: None });
+        net.grow(&mut chain, [0]);
+        chain.add_seal(net.seal(&chain, chain.tip())).unwrap();
+        let custody = Custody::open(net.genesis.clone(), MemoryStore::shared(), vec![]);
+        let (index, term) = (Index::new(store.clone()), deposit_term(outpoint.txid));
+        assert!(index.step(&chain, &custody));
+        let (whole, position) = (store.rows(), index.positions(term, u64::MAX).next().unwrap());
+        MATCHES.remove(&*store, &(term, position));
+        PAYMENTS_HEIGHT.remove(&*store, &());
+
+        assert!(index.step(&chain, &custody));
+
+        assert_eq!(store.rows(), whole);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use api::{Cursor, ErrorCode, Event, EventId, SEEN_HEADER, Status, SyncState};
+use api::{Cursor, ErrorCode, Event, EventId, MAX_PAGE, SEEN_HEADER, Status, SyncState};
 use p2p::connection_limiter::Charge;
 use primitives::{Height, Key};
 use tokio::sync::watch;
@@ -177,8 +177,8 @@ impl Subscriber {
     async fn read_deposits(&mut self, account: Key, query: deposit_feed::Query) -> Option<()> {
         // Only the replica's thread can describe a deposit, and nearly all accounts have none under way.
         let feed = self.topics.deposits.as_mut()?;
-        if let Some(mark) = feed.quiet_since()
-            && let Ok(true) = self.app.look(BOTH_CHAINS, |it| it.is_quiet_since(account, mark)).await
+        if let Some((mark, from)) = feed.quiet_since()
+            && let Ok(true) = self.app.look(BOTH_CHAINS, |it| it.is_quiet_since(account, mark, from)).await
         {
             feed.skip_round();
             return Some(());
@@ -191,7 +191,9 @@ impl Subscriber {
             Ok(page) => page,
             Err(refusal) => return self.report_refusal(refusal.0).await,
         };
-        let read = answer.deposits.len();
+        // A page that is cut short has cost as much as a full one.
+        let changes = if answer.next.is_some() { MAX_PAGE } else { answer.deposits.len() };
+        let read = changes.max(answer.saved.len());
         self.unsent = feed.update(query, answer).into_iter().map(Event::Deposit).collect();
         self.charge_for(self.unsent.capacity());
         drop(permit);

@@ -3,7 +3,7 @@
 //! An unsealed block with such a credit is parked, like any other that disagrees with Basalt. A sealed one is final, so the next
 //! blocks [rewind](Rewind) the log past it. Producers do that by themselves. It takes operators to seal it.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use primitives::{BlockId, Height, Key, Sats};
 
 use super::Chain;
@@ -40,6 +40,11 @@ impl Chain {
     /// The first credit for `account`'s part of the output `origin` that a sealed rewind has undone. See [`Credit::origin`].
     pub fn undone_credit(&self, origin: OutPoint, account: Key) -> Option<UndoneCredit> {
         advances::undone_credit(&*self.store, origin, account)
+    }
+
+    /// The same for every output of a transaction, and every account.
+    pub fn undone_credits_of(&self, txid: Txid) -> impl Iterator<Item = UndoneCredit> {
+        advances::undone_credits_of(&*self.store, txid)
     }
 
     /// Whether an earlier block has credited the same payment as `credit`, which the sealed block at `height` holds.

@@ -2,8 +2,8 @@
 //!
 //! No rule reads these rows. They let a node say what became of a deposit that Basalt's best chain no longer explains.
 
-use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Digest, Height, Key, Sats};
 use store::{Store, Table};
@@ -63,6 +63,10 @@ pub(crate) fn seal(store: &dyn Store, block: &Block, delta: &Delta) {
 
 pub(crate) fn undone_credit(store: &dyn Store, origin: OutPoint, account: Key) -> Option<UndoneCredit> {
     UNDONE.get(store, &key(origin, account))
+}
+
+pub(crate) fn undone_credits_of(store: &dyn Store, txid: Txid) -> impl Iterator<Item = UndoneCredit> {
+    UNDONE.under(store, txid.to_byte_array())
 }
 
 pub(crate) fn all_undone_credits(store: &dyn Store) -> Vec<UndoneCredit> {

@@ -97,7 +97,7 @@ impl Custody {
         }
         tracker.look_up_late_payments(books, &mut self.pool);
         let pages = tracker.watchlist.sealed.next_derivation(cx.chain, &mut tracker.sets);
-        cx.actions.extend(log.rereads.step(books, tracker, cx.now).map(Action::Basalt));
+        cx.actions.extend(log.rereads.step(cx.chain, books, tracker, cx.now).map(Action::Basalt));
         let mut set = None;
         if tracker.sets.is_wanting() {
             // The vaults in use are derived anyway, and the wanted one may be among them.

@@ -151,6 +151,7 @@ impl Custody {
         let mut follower = Follower::open(genesis.clone(), store.clone());
         follower.newest_time = basalt::TIME.get(&*store, &());
         let recovering_at = losses::RECOVERING_AT.get(&*store, &()).unwrap_or_default();
+        let tracker = Tracker::open(store.clone());
         Self {
             store: store.clone(),
             follower,
@@ -165,8 +166,8 @@ impl Custody {
             late_sweeps: RefCell::default(),
             poller: Poller::default(),
             expectation: expectation::Expectation::default(),
-            tracker: Tracker::open(store.clone()),
-            log: DepositLog::open(store),
+            log: DepositLog::open(store, &tracker),
+            tracker,
             pool: Pool::default(),
             announcing: Some(Timer::default()),
             reading: Timer::default(),
@@ -366,7 +367,7 @@ impl Custody {
                 cx.actions.extend((!confirmed.is_empty()).then_some(Action::Announce(confirmed)));
             }
             Reply::OldBlock(block) => {
-                self.log.rereads.handle_block(block.ok(), self.follower.books(), &mut self.tracker, cx.now)
+                self.log.rereads.handle_block(block, self.follower.books(), &mut self.tracker, cx.now)
             }
             Reply::BlockToKeep(block) => self.follower.handle_copy(block, cx.now),
             Reply::Witnesses(witnesses) => {

@@ -46,7 +46,7 @@ impl Custody {
         let (mut sieve, sealed) = (Sieve::default(), chain.last_sealed_credit().map_or(0, |it| it.number));
         chain.give_up(horizon, &mut sieve);
         let first_credit = self.follower.give_up_credits(horizon.header.basalt_height, sealed, &mut sieve);
-        self.log.give_up(&horizon.header, first_credit, &self.tracker, &mut sieve);
+        self.log.give_up(chain, &horizon.header, first_credit, &self.tracker, &mut sieve);
         sieve
     }
 }

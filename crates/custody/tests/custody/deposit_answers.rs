@@ -547,3 +547,17 @@ fn the_upgrade_finds_a_theft_that_release_0_2_0_had_missed() {
 
     assert_eq!(state(&bench, &deposit), stolen);
 }
+
+/// Until the next block it would take the place of a payment that can be forwarded.
+#[test]
+fn a_payment_whose_theft_is_found_late_waits_for_no_forward() {
+    let (mut bench, deposit) = with_a_ripe_payment();
+    steal(&mut bench, &deposit);
+    bench.mine(2 * BURIED_DEPTH);
+    seal_offers(&mut bench, shop());
+
+    wipe_the_shop(&mut bench);
+
+    assert!(matches!(state(&bench, &deposit), DepositState::Stolen { .. }));
+    assert_eq!(bench.stores[&shop()].scan("deposits/open", &[], 1), []);
+}

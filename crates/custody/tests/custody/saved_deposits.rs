@@ -5,7 +5,7 @@ use chain::testing::account;
 use chain::{BURIED_DEPTH, Rules, Sighting};
 use deposits::status::deposits::{DepositState, DepositStatus, Reader};
 use deposits::status::deposits_list::Payee;
-use deposits::status::feed::{FeedItem, FeedPlace};
+use deposits::status::feed::{FeedItem, FeedPlace, Undone};
 use deposits::watchlist::Watched;
 use policy::tx::deposit::Deposit;
 use primitives::{BasaltHeight, Epoch, Key, Millis, Sats};
@@ -143,8 +143,11 @@ fn a_saved_entry_stays_as_it_was_when_basalt_returns_to_its_block_and_the_same_c
 
     wipe_the_shop(&mut bench);
 
-    let repaid = Vec::from_iter(items.iter().map(|it| (it.is_repeated, it.repaid)));
-    assert_eq!(repaid, [(false, Sats::ZERO), (true, items[0].amount)]);
+    let repaid = Vec::from_iter(items.iter().map(|it| (it.undone.is_some(), it.is_repeated, it.repaid)));
+    assert_eq!(
+        repaid,
+        [(false, false, Sats::ZERO), (true, false, Sats::ZERO), (false, true, items[0].amount)]
+    );
     assert_eq!(feed(&bench, shop()), items);
     assert_eq!(entry(&bench, shop(), &deposit), Some(said));
 }
@@ -304,4 +307,77 @@ fn an_upgraded_store_gets_its_customers_lists_and_reads_its_old_blocks_backwards
     assert_eq!(listed(&bench, shop(), Payee::Customer(owner(), 7)), [deposit.outpoint]);
     assert_eq!(reader(&bench, shop()).check_account(owner()), Ok(()));
     assert_eq!((before.len(), feed(&bench, shop())), (1, before));
+}
+
+/// A deep reorg has undone customer 7's saved deposit, which its sender has not sent again.
+fn with_an_undone_deposit() -> (Bench, Deposit) {
+    let mut bench = amended();
+    let fork = bench.ledger.height();
+    let deposit = pay_to(&mut bench, NEW_SET, customer(7), 400_000);
+    save(&mut bench);
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.clear_mempool();
+    bench.run(Millis(1_000));
+    bench.save(&[]);
+    (bench, deposit)
+}
+
+#[test]
+fn the_feed_takes_an_undone_credit_back_so_a_payment_that_replaces_it_counts_once() {
+    let (mut bench, undone) = with_an_undone_deposit();
+    let replacement = pay_to(&mut bench, NEW_SET, customer(7), 400_001);
+    save(&mut bench);
+
+    let items = feed(&bench, shop());
+    let [first, _, second] = items[..] else { panic!("{items:?}") };
+    assert_eq!(
+        Vec::from_iter(items.iter().map(|it| (it.outpoint, it.is_attributed, it.amount, it.undone))),
+        [
+            (undone.outpoint, true, first.amount, None),
+            (undone.outpoint, false, Sats::ZERO, Some(Undone { customer: Some(7), amount: first.amount })),
+            (replacement.outpoint, true, second.amount, None),
+        ]
+    );
+    wipe_the_shop(&mut bench);
+    for (read, item) in (1..).zip(&items) {
+        assert_eq!(feed_from(&bench, shop(), item.next, 1), items[read..]);
+    }
+}
+
+#[test]
+fn a_store_of_release_0_4_0_gets_the_entries_of_its_old_rewinds() {
+    let (mut bench, _) = with_an_undone_deposit();
+    let (before, store) = (feed(&bench, shop()), MemoryStore::shared());
+    for (table, key, value) in bench.stores[&shop()].rows() {
+        if !["deposits/undone-credits", "deposits/rewinds-read"].contains(&table) {
+            store.put(table, key, Some(value));
+        }
+    }
+
+    bench.restart(chain::testing::producer(3), store);
+    bench.run(Millis(2_000));
+
+    assert_eq!((before.len(), feed(&bench, shop())), (2, before));
+}
+
+#[test]
+fn a_forward_between_two_pages_takes_no_payment_past_the_reader() {
+    let mut bench = amended();
+    let mut payments = [1, 2, 3].map(|it| pay_to(&mut bench, NEW_SET, customer(it), 400_000).outpoint);
+    mine(&mut bench, 1);
+    let page = |bench: &Bench, from| reader(bench, shop()).list(Payee::Account(owner()), from, 1);
+    let (mut read, mut from) = page(&bench, None);
+
+    mine(&mut bench, 1);
+
+    while from.is_some() {
+        let (deposits, next) = page(&bench, from);
+        assert!(deposits.iter().all(|it| matches!(it.state, DepositState::Arrived { .. })));
+        (read, from) = ([read, deposits].concat(), next);
+    }
+    payments.sort();
+    let mut read = Vec::from_iter(read.iter().map(|it| it.outpoint));
+    read.sort();
+    assert_eq!(read, payments);
+    assert_eq!(listed(&bench, shop(), Payee::Account(owner())).len(), 3, "a new reader gets each once");
 }

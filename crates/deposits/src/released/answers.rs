@@ -46,7 +46,10 @@ impl Reader<'_> {
         }
         let mined =
             payment.filter(|it| self.is_on_best_chain(it.mined)).map(|it| self.of_released_payment(&it));
-        let Some(arrival) = arrived else { return mined.filter(|it| !self.is_sighted_too_late(it)) };
+        let Some(arrival) = arrived else {
+            let has_left = payment.is_some_and(|it| self.has_left_unseen(&it));
+            return mined.filter(|it| !has_left && !self.is_sighted_too_late(it));
+        };
         let status = self.of_released_arrival(arrival);
         let Some(mined) = mined else {
             if let Some(account) = arrival.account.filter(|_| status.is_provisional)

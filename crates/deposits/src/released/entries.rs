@@ -52,9 +52,10 @@ impl Reader<'_> {
                 // It reads on beyond the end of the page, so that the later payments are traced together with the first.
                 let first = self.tracker.records.credited_in(account, deposit);
                 let item = match (row.kind, first) {
-                    (Kind::Credit, Some(first)) if first < row.height => {
-                        Ok(credit.as_ref().and_then(|it| self.repeat(&row, it, deposit, place(share + 1))))
-                    }
+                    (Kind::Credit, Some(first)) if first < row.height => credit
+                        .as_ref()
+                        .map(|it| self.repeat(&row, it, deposit, place(share + 1)))
+                        .ok_or(Unsure),
                     (Kind::Sighting, Some(first)) if !self.may_name_customer(&row, first) => Ok(None),
                     (_, Some(first)) => self.item(&row, deposit, first, place(share + 1)),
                     (_, None) => Ok(None),
@@ -84,11 +85,14 @@ impl Reader<'_> {
         let arrival = arrivals.iter().find(|it| it.output == row.output)?;
         let amount = if outpoint == row.output { credit.amount } else { arrival.credited.ok()? };
         let repaid = self.chain.repaid_by(credit).saturating_sub(arrival.ahead);
-        (repaid < amount).then_some(FeedItem {
+        // The feed has said that a credit which names its payment was undone, so it must say that the payment counts again.
+        let was_named = credits::first(&*self.tracker.store, outpoint, row.account).is_some();
+        (repaid < amount || was_named).then_some(FeedItem {
             next,
             outpoint,
             is_attributed: false,
             is_repeated: true,
+            undone: None,
             customer: None,
             paid: None,
             amount,
@@ -143,6 +147,7 @@ impl Reader<'_> {
             outpoint,
             is_attributed,
             is_repeated: false,
+            undone: None,
             customer,
             paid,
             amount,

@@ -16,6 +16,7 @@ use crate::credits::{self, Saved};
 use crate::log::DepositLog;
 use crate::records::{Arrival, Listed, Payment, Source, Uncredited};
 use crate::spenders::Reclaim;
+use crate::spends::Spend;
 use crate::tracker::Tracker;
 
 /// One account's part of one output.
@@ -197,7 +198,8 @@ pub struct Reader<'a> {
 impl Reader<'_> {
     pub fn of_transaction(&self, txid: Txid) -> Vec<DepositStatus> {
         let mut rows = BTreeMap::<_, Rows>::new();
-        for saved in self.log.credits.of_transaction(txid) {
+        let undone = self.chain.undone_credits_of(txid).filter_map(Saved::of_undone);
+        for saved in undone.chain(self.log.credits.of_transaction(txid)) {
             rows.entry((saved.payment.outpoint, Some(saved.account))).or_default().saved = Some(saved);
         }
         for payment in self.tracker.records.payments_of(txid) {
@@ -218,7 +220,8 @@ impl Reader<'_> {
     /// It reads nothing about the other accounts that the same transaction pays.
     pub fn of_output(&self, outpoint: OutPoint, account: Key) -> Option<DepositStatus> {
         let records = &self.tracker.records;
-        if let Some(saved) = credits::first(&*records.store, outpoint, account) {
+        let undone = || Saved::of_undone(self.chain.undone_credit(outpoint, account)?);
+        if let Some(saved) = credits::first(&*records.store, outpoint, account).or_else(undone) {
             return Some(self.of_credit(saved));
         }
         let payment = records.payment(outpoint).filter(|it| it.announcement.deposit.account == account);
@@ -238,7 +241,7 @@ impl Reader<'_> {
     }
 
     /// Nothing here but the confirmations depends on what this node has seen.
-    fn of_credit(&self, saved: Saved) -> DepositStatus {
+    pub(crate) fn of_credit(&self, saved: Saved) -> DepositStatus {
         let Saved { account, payment, amount, repaid, output, arrived_at, earned_at, .. } = saved;
         let height = match self.chain.undone_credit(payment.outpoint, account) {
             None => Some(earned_at),
@@ -260,10 +263,17 @@ impl Reader<'_> {
     fn of_view(&self, Rows { payment, arrivals, .. }: &Rows) -> Option<DepositStatus> {
         let payment = payment.filter(|it| self.is_on_best_chain(it.mined));
         let Some(arrival) = arrivals.iter().find(|it| self.is_on_best_chain(it.mined)) else {
-            return Some(self.of_payment(&payment?));
+            return payment.filter(|it| !self.has_left_unseen(it)).map(|it| self.of_payment(&it));
         };
         let status = self.of_arrival(arrival);
         Some(DepositStatus { mined_at: status.mined_at.or(payment.map(|it| it.mined.height)), ..status })
+    }
+
+    /// Whether `payment` has been forwarded, or may have been, in an [unbooked](crate::spends) block. Without an arrival, only its credit can
+    /// say what became of it.
+    pub(crate) fn has_left_unseen(&self, payment: &Payment) -> bool {
+        let spend = self.tracker.spending(self.books, payment).map(|it| self.tracker.spend(payment, it));
+        matches!(spend, Some(Spend::Forward | Spend::Unread))
     }
 
     pub(crate) fn of_payment(&self, payment: &Payment) -> DepositStatus {
@@ -271,14 +281,13 @@ impl Reader<'_> {
         let reclaim_from = mined.height.plus(RECLAIM_AFTER_BLOCKS.into());
         let is_young = self.books.confirmations(mined.height) < RECLAIM_AFTER_BLOCKS.into();
         let spent = self.tracker.spending(self.books, payment);
-        let is_reclaim = |it| self.tracker.spenders.is_reclaim(announcement.deposit.outpoint, it);
-        let state = match spent.and_then(|it| Some((it, is_reclaim(it)?))) {
-            Some((it, true)) => DepositState::Reclaimed { by: it.by, height: it.mined.height },
-            Some((it, false)) => DepositState::Stolen { by: it.by, height: it.mined.height },
-            None if is_young && forwards(self.chain, self.books, announcement.epoch) => {
+        let state = match spent.map(|it| (it, self.tracker.spend(payment, it))) {
+            Some((it, Spend::Reclaim)) => DepositState::Reclaimed { by: it.by, height: it.mined.height },
+            Some((it, Spend::Theft)) => DepositState::Stolen { by: it.by, height: it.mined.height },
+            _ if is_young && forwards(self.chain, self.books, announcement.epoch) => {
                 DepositState::AwaitingForward { reclaim_from }
             }
-            None => DepositState::NotForwarded { reclaim_from },
+            _ => DepositState::NotForwarded { reclaim_from },
         };
         let changed_at = spent.map_or(mined, |it| it.mined).height;
         DepositStatus {

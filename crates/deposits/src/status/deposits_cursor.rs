@@ -1,7 +1,7 @@
 //! The cursor of an account's deposits, which is a position in Basalt's chain.
 //!
 //! A reorg can move a deposit up past the reader. So near the tip, the cursor also names the highest block that the reader has yet to
-//! finish. It all fits a JavaScript number: from the highest bit, a flag,
+//! finish. It all fits a JavaScript number: from the highest bit, a flag, [`MAY_MOVE`],
 //! the end of the block's height, a place in it, and part of its hash.
 
 use primitives::{BasaltHeight, Digest};
@@ -12,6 +12,8 @@ const HEIGHT_BITS: u32 = 8;
 const POSITION_BITS: u32 = HEIGHT_BITS + ORDER_BITS;
 const HASH_BITS: u32 = 14;
 const NAMES_A_BLOCK: u64 = 1 << 52;
+/// Set in either kind of cursor once a payment below it has waited for its forward, which would move it up past the reader too.
+pub(crate) const MAY_MOVE: u64 = 1 << 51;
 const ABRIDGED_BITS: u32 = POSITION_BITS + HASH_BITS;
 
 /// How far below the tip a cursor names its block.

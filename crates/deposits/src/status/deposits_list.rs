@@ -1,15 +1,23 @@
 //! The deposits of an account, a customer or an address, in pages.
 //!
 //! If a reorg has replaced the block at which a cursor stands, deposits may have moved past the reader. The list then starts over.
+//! A forward moves its payments up too. A reader whom that can have passed gets them at their old places as well.
 
 use policy::view::announcement::Announcement;
 use primitives::{BasaltHeight, Digest, Key};
 
-use super::deposits::{DepositPage, DepositState, DepositStatus, Reader};
-use super::deposits_cursor::{Cursors, candidates};
-use super::doubt::Doubt;
-use crate::records::{List, ORDER_BITS};
+use super::deposits::{DepositPage, DepositState, DepositStatus, Reader, forwards};
+use super::deposits_cursor::{Cursors, MAY_MOVE, candidates};
+use super::doubt::{Doubt, UNSEARCHED};
+use crate::pending;
+use crate::records::{List, ORDER_BITS, Payment, position};
 use crate::watchlist::Watched;
+
+/// So many of an account's deposits without a credit are looked at for each page. If it has more, one of them may well be forwarded.
+const MOST_PENDING: usize = 256;
+
+/// No deposit has this position, since Basalt's first block pays nobody.
+const END: u64 = 0;
 
 /// Whose deposits are listed.
 #[derive(Clone, Copy, Debug)]
@@ -51,41 +59,67 @@ impl Payee {
 }
 
 impl Reader<'_> {
-    /// At a node that has pruned, the list never ends. Its last page leads to one that [it refuses](Self::check_page).
+    /// At a node that has pruned, or cannot search the blocks before its snapshot, the list never ends. Its last page leads to one that
+    /// [it refuses](Self::check_page).
     pub fn list(&self, payee: Payee, from: Option<u64>, limit: usize) -> DepositPage {
-        let (position, pruned) = (self.start_of(payee, from), self.chain.pruned_basalt_height());
-        let counts = |it: &DepositStatus, height| {
-            payee.has(it.announcement) && self.listed_at(payee, it) == Some(height)
+        let (start, pruned) = (self.start_of(payee, from), self.chain.pruned_basalt_height());
+        let may_have_moved = from.is_some_and(|it| it & MAY_MOVE != 0);
+        let has_moved_from = |it: &DepositStatus, listed_at, height| {
+            position(listed_at, it.outpoint) > start
+                && self.tracker.payment(self.books, it.outpoint).is_some_and(|it| it.mined.height == height)
         };
-        let rows =
-            self.tracker.records.rows(payee.list(), position).take_while(|it| Some(it.height()) > pruned);
+        let counts = |it: &DepositStatus, height| {
+            let is_here = |at| at == height || (may_have_moved && has_moved_from(it, at, height));
+            payee.has(it.announcement) && self.listed_at(payee, it).is_some_and(is_here)
+        };
+        let rows = self.tracker.records.rows(payee.list(), start).take_while(|it| Some(it.height()) > pruned);
         let (page, next) = self.page(payee.account(), rows, limit, counts);
+        let cursor = |next| {
+            let may_move = may_have_moved || self.may_move_from(payee, next);
+            self.cursors().at(next) | if may_move { MAY_MOVE } else { 0 }
+        };
         let older = pruned.map(|height| (u64::from(height.plus(1).0) << ORDER_BITS) - 1);
-        (page, next.map(|next| self.cursors().at(next)).or(older))
+        (page, next.map(cursor).or(older).or_else(|| self.search().map(|_| END)))
+    }
+
+    /// Whether a payment that is listed at the position `next` or below may yet be forwarded.
+    fn may_move_from(&self, payee: Payee, next: u64) -> bool {
+        let may_move = |payment @ Payment { announcement, mined, .. }: Payment| {
+            position(mined.height, announcement.deposit.outpoint) <= next
+                && payee.has(Some(announcement))
+                && forwards(self.chain, self.books, announcement.epoch)
+                && !crate::released::is_released(self.chain, announcement.epoch)
+                && self.tracker.spending(self.books, &payment).is_none()
+        };
+        let mut uncredited = pending::of(&*self.tracker.store, payee.account(), None).enumerate();
+        uncredited.any(|(count, it)| {
+            count >= MOST_PENDING || self.tracker.payment(self.books, it).is_some_and(may_move)
+        })
     }
 
     /// Whether it keeps the deposits at which that page starts.
     pub fn check_page(&self, payee: Payee, from: Option<u64>) -> Result<(), Doubt> {
         let height = u32::try_from(self.start_of(payee, from) >> ORDER_BITS);
-        self.check_since(BasaltHeight(height.unwrap_or(u32::MAX)))
+        self.check_since(BasaltHeight(height.unwrap_or(u32::MAX)))?;
+        if from == Some(END) && self.search().is_some() { Err(UNSEARCHED) } else { Ok(()) }
     }
 
     fn start_of(&self, payee: Payee, from: Option<u64>) -> u64 {
-        from.and_then(|cursor| self.position_of(payee.list(), cursor)).unwrap_or(u64::MAX)
+        from.and_then(|cursor| self.position_of(payee.list(), cursor & !MAY_MOVE)).unwrap_or(u64::MAX)
     }
 
     /// A page of those that were paid, announced or spent at the height `since` or later. One that is unspent or stolen may come twice.
+    ///
+    /// It leaves out those that a sealed credit names. A stream has them from [the log](Self::saved_since) alone.
     pub fn changed(&self, account: Key, since: BasaltHeight, from: Option<u64>, limit: usize) -> DepositPage {
         let rows = self.tracker.records.rows(List::of_account(account), from.unwrap_or(u64::MAX));
         // In any other state, every node has read the change in its block. In these, it may have been found later.
-        let counts = |it: &DepositStatus, height| {
-            height == it.changed_at
-                || matches!(
-                    it.state,
-                    DepositState::AwaitingForward { .. }
-                        | DepositState::NotForwarded { .. }
-                        | DepositState::Stolen { .. }
-                )
+        let counts = |it: &DepositStatus, height| match it.state {
+            DepositState::AwaitingForward { .. }
+            | DepositState::NotForwarded { .. }
+            | DepositState::Stolen { .. } => true,
+            DepositState::Saved { .. } => false,
+            _ => height == it.changed_at,
         };
         self.page(account, rows.take_while(|row| row.height() >= since), limit, counts)
     }

@@ -1,11 +1,13 @@
 //! When a node must not answer, because it could leave out something that another has called final.
 //!
-//! Its own view is never a reason. So unless a [released](crate::released) deposit may be concerned, it needs only the sealed blocks.
+//! Unless a [released](crate::released) deposit may be concerned, it needs only the sealed blocks for that. Its own view is a reason only
+//! while it searches the blocks before its snapshot, since an owner must find every payment that can be reclaimed.
 
 use bitcoin::Txid;
 use primitives::{BasaltHeight, Height, Key};
 
 use super::deposits::{DepositStatus, Reader};
+use crate::before_snapshot::Progress;
 
 /// What it lacks, in words for a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,13 +41,36 @@ pub const PRUNED: Doubt = Doubt {
     is_for_good: true,
 };
 
+const SEARCHING: Doubt = Doubt {
+    message: "this node has started from a snapshot, and is still searching the Basalt blocks before it for payments",
+    what_to_do: Some("Try again later, or ask another node."),
+    is_for_good: false,
+};
+/// It ends a list, and follows every deposit that the node does know.
+pub(crate) const UNSEARCHED: Doubt = Doubt {
+    message: "this node's Basalt server lacks old blocks, which may hold payments that were never forwarded",
+    what_to_do: Some("Ask another node, or give this one a Basalt server that has those blocks."),
+    is_for_good: true,
+};
+
 impl Reader<'_> {
+    /// How far the [search before the snapshot](crate::before_snapshot) has come, while its finds could belong in an answer.
+    pub(crate) fn search(&self) -> Option<Progress> {
+        let progress = self.log.rereads.before_snapshot.progress(self.chain, self.books);
+        progress.filter(|it| self.check_since(it.next).is_ok())
+    }
+
+    fn check_search(&self) -> Result<(), Doubt> {
+        if self.search().is_some_and(|it| !it.is_stuck) { Err(SEARCHING) } else { Ok(()) }
+    }
+
     /// Whether it may list the deposits of `account`, [as far back as it keeps them](Self::check_since).
     pub fn check_account(&self, account: Key) -> Result<(), Doubt> {
         if self.log.credits.unread(self.chain) > self.chain.pruned_height() {
             return Err(OLD_BLOCKS);
         }
-        self.check_released_account(account)
+        self.check_released_account(account)?;
+        self.check_search()
     }
 
     /// Whether it keeps the deposits that have changed at this height.
@@ -60,10 +85,14 @@ impl Reader<'_> {
 
     /// Whether it may give the feed of `account` from the block `from` on.
     pub fn check_feed(&self, account: Key, from: Height) -> Result<(), Doubt> {
-        if self.log.credits.unread(self.chain).is_some_and(|unread| from <= unread) {
-            return Err(self.lack_of(from));
-        }
+        self.check_log(from)?;
         self.check_released_feed(account, from)
+    }
+
+    /// Whether it has the credits that name their payments from the block `from` on.
+    pub fn check_log(&self, from: Height) -> Result<(), Doubt> {
+        let lacks_it = self.log.credits.unread(self.chain).is_some_and(|unread| from <= unread);
+        if lacks_it { Err(self.lack_of(from)) } else { Ok(()) }
     }
 
     /// Whether it may show these `deposits`. One whose credit it has not read would seem not to be saved.
@@ -88,6 +117,7 @@ impl Reader<'_> {
             }
         }
         self.check_entries(deposits)?;
-        self.check_released_transaction(txid, deposits)
+        self.check_released_transaction(txid, deposits)?;
+        if deposits.is_empty() { self.check_search() } else { Ok(()) }
     }
 }

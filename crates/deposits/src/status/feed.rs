@@ -1,4 +1,4 @@
-//! An account's saved deposits in the order of the sealed chain. It is the log of its credits, and so the same at every node.
+//! An account's saved deposits in the order of the sealed chain. It is the log of its credits and of their rewinds, and so the same at every node.
 
 use bitcoin::OutPoint;
 use chain::BURIED_DEPTH;
@@ -16,13 +16,13 @@ pub(crate) const MOST_READS: usize = 2_000;
 pub struct FeedPlace {
     /// The sealed block.
     pub height: Height,
-    /// The place among its credits and then its sightings.
+    /// The place among its credits, then its sightings, and then the credits that it has undone.
     pub record: u32,
     /// The place among the deposits that share one released credit.
     pub share: u32,
 }
 
-/// A saved deposit.
+/// A saved deposit, or what a deep reorg has done to one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FeedItem {
     /// The place just after it.
@@ -33,6 +33,8 @@ pub struct FeedItem {
     pub is_attributed: bool,
     /// Whether an earlier credit for it was undone. It then names no customer.
     pub is_repeated: bool,
+    /// The credit that it takes back, if it stands for a rewind. Its own amounts are then zero.
+    pub undone: Option<Undone>,
     /// The customer number of that address.
     pub customer: Option<u32>,
     /// What the depositor paid.
@@ -41,24 +43,36 @@ pub struct FeedItem {
     pub amount: Sats,
     /// The part of that which repaid an advance.
     pub repaid: Sats,
-    /// The block that credited it.
+    /// The block that credited it, or undid that.
     pub credited_in: Height,
     /// The output that brought it to the vault.
     pub vault_output: OutPoint,
 }
 
+/// A credit that a deep reorg has undone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Undone {
+    /// The customer number of the address that was paid.
+    pub customer: Option<u32>,
+    /// What the account had got.
+    pub amount: Sats,
+}
+
 impl From<Saved> for FeedItem {
-    fn from(Saved { height, record, payment, is_repeat, amount, repaid, output, .. }: Saved) -> Self {
+    fn from(saved @ Saved { height, record, payment, is_repeat, amount, repaid, output, .. }: Saved) -> Self {
+        let customer = payment.address.and_then(|it| it.customer);
+        let undone = saved.is_undoing().then_some(Undone { customer, amount });
         // A client that overlooks the kind must still credit nobody twice.
-        let first = if is_repeat { None } else { Some(payment) };
+        let is_first = !is_repeat && undone.is_none();
         Self {
             next: FeedPlace { height, record, share: 1 },
             outpoint: payment.outpoint,
-            is_attributed: !is_repeat,
+            is_attributed: is_first,
             is_repeated: is_repeat,
-            customer: first.and_then(|it| it.address?.customer),
-            paid: first.map(|it| it.paid),
-            amount,
+            undone,
+            customer: customer.filter(|_| is_first),
+            paid: is_first.then_some(payment.paid),
+            amount: if undone.is_some() { Sats::ZERO } else { amount },
             repaid,
             credited_in: height,
             vault_output: output,
@@ -100,7 +114,8 @@ impl Reader<'_> {
         }
         let record = from.record.saturating_add(u32::from(from.share > 0));
         let saved = credits.of_account(account, from.height, record, limit.saturating_add(1));
-        part.items.extend(saved.into_iter().map(FeedItem::from));
+        let undone = credits.undone_of(account, from.height, record, limit.saturating_add(1));
+        part.items.extend(saved.into_iter().chain(undone).map(FeedItem::from));
         part.items.retain(|it| it.next <= part.next);
         part.items.sort_by_key(|it| it.next);
         if part.items.len() > limit {

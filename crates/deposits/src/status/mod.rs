@@ -5,3 +5,4 @@ mod deposits_cursor;
 pub mod deposits_list;
 pub mod doubt;
 pub mod feed;
+pub mod saved;

@@ -291,7 +291,7 @@ async fn the_wallet_reclaims_a_payment_that_the_node_knows_although_a_thousand_c
 }
 
 /// Undoes a saved deposit of 1 BTC with a memo by a deep reorg and a double spend, and recovers as the runbook says.
-async fn recover_from_a_lost_deposit(network: &Network, account: primitives::Key) -> Txid {
+pub(crate) async fn recover_from_a_lost_deposit(network: &Network, account: primitives::Key) -> Txid {
     let (basalt, node) = (network.basalt(), network.client("device-1"));
     let height = async || basalt.rpc::<u32>("getblockcount", json!([])).await.unwrap();
     let to = memo_to_the_baton(&node, account, COIN).await;
@@ -389,7 +389,9 @@ async fn a_wiped_node_lists_a_saved_deposit_whose_blocks_no_server_has() {
 
     let balance = saved_balance(&wiped, alice).await;
     assert_eq!(Vec::from_iter(listed.iter().map(|it| (it.is_final, it.amount))), [(true, Some(balance))]);
-    assert_eq!(Vec::from_iter(feed.items.iter().map(|it| (it.txid, it.amount))), [(listed[0].txid, balance)]);
+    let entries =
+        Vec::from_iter(feed.items.iter().map(|it| (it.txid, it.amount, it.undone.map(|it| it.amount))));
+    assert_eq!(entries, [(listed[0].txid, balance, None), (listed[0].txid, Sats::ZERO, Some(balance))]);
 }
 
 async fn wiped_after_a_reorg_that_no_server_remembers(mut network: Network) -> (Network, primitives::Key) {

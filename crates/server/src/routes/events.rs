@@ -41,7 +41,7 @@ pub(super) struct Start {
     /// An account whose deposits to follow. The stream starts with the present states of all of them, whatever the cursor.
     #[param(value_type = Option<String>)]
     deposits: Option<Bech32Key>,
-    /// Leaves out the deposits that were last paid or spent below this Basalt height.
+    /// Leaves out the deposits that were last paid, spent or swept below this Basalt height.
     deposits_since: Option<u32>,
 }
 

@@ -127,7 +127,7 @@ impl View<'_> {
         let seconds = self.genesis.params.block_seconds.saturating_mul(chain::SAVED_DEPTH + OUTAGE_BLOCKS);
         let too_long = self.genesis.real_time(seconds) + timeouts::DELAY_GRACE;
         (self.chain.deep().height.since(sealed) > OUTAGE_BLOCKS && self.late_seal().is_some())
-            || self.age(&self.chain.sealed_header()) > too_long
+            || self.replica.waits().since_made(self.chain, &self.chain.sealed_header(), self.now) > too_long
     }
 }
 

@@ -16,7 +16,7 @@ use primitives::{BasaltHeight, Bech32Key, Key, Sats};
 
 use super::View;
 use super::deposit_delay::{DepositDelays, immature};
-use crate::deposit_feed::{Answer, Mark, Query};
+use crate::deposit_feed::{Answer, Mark, Part, Query};
 use crate::error::{HttpError, Result};
 
 const RECLAIM: &str =
@@ -129,27 +129,36 @@ impl Deposits<'_> {
     }
 
     /// The next part of what an event stream must look at.
-    pub(crate) fn for_feed(&self, account: Key, query: Query) -> Result<Answer> {
+    pub(crate) fn for_feed(&self, account: Key, Query { first, place, part }: Query) -> Result<Answer> {
         let (custody, reader) = (self.view.custody, self.view.deposit_reader()?);
         let mark_at = |height| Mark { height, block: custody.basalt().block_at(height) };
-        let has_mark = matches!(query, Query::Changes { mark: Some(it), .. } if it == mark_at(it.height));
-        let (found, next) = match query {
-            Query::Changes { first, mark, from } => {
+        let has_mark = matches!(part, Part::Changes { mark: Some(it), .. } if it == mark_at(it.height));
+        let (mut found, next) = match part {
+            Part::Changes { mark, from } => {
                 let since = mark.filter(|_| has_mark).map_or(first, |mark| mark.height.max(first));
                 reader.check_since(since)?;
                 reader.changed(account, since, from, MAX_PAGE)
             }
-            Query::Outputs(outputs) => {
+            Part::Outputs(outputs) => {
                 (outputs.into_iter().filter_map(|it| reader.of_output(it, account)).collect(), None)
             }
         };
         reader.check_entries(&found)?;
+        let in_log = found.extract_if(.., |it| matches!(it.state, DepositState::Saved { .. }));
+        let in_log = Vec::from_iter(in_log.map(|it| it.outpoint));
+        let place = place.unwrap_or_else(|| reader.log_place(first));
+        reader.check_log(place.height)?;
+        let saved = reader.saved_since(account, place, MAX_PAGE);
         let tip = self.view.basalt_height().unwrap_or_default();
         Ok(Answer {
             deposits: found.iter().map(|it| (it.changed_at, self.describe(it))).collect(),
+            in_log,
             next,
             has_mark,
             buried: mark_at(BasaltHeight(tip.0.saturating_sub(BURIED_DEPTH))),
+            saved: saved.deposits.iter().map(|it| self.describe(it)).collect(),
+            place: saved.next,
+            has_more_saved: saved.has_more,
         })
     }
 

@@ -1,7 +1,7 @@
 //! The feed of an account's deposits.
 
-use api::{ErrorCode, FeedCursor, FeedEntry, FeedEntryKind, FeedPage, FeedQuery};
-use deposits::status::feed::{FeedItem, FeedPlace};
+use api::{ErrorCode, FeedCursor, FeedEntry, FeedEntryKind, FeedPage, FeedQuery, UndoneCredit};
+use deposits::status::feed::{FeedItem, FeedPlace, Undone};
 use primitives::Key;
 
 use super::View;
@@ -47,6 +47,7 @@ fn entry(item: FeedItem) -> FeedEntry {
     let kind = match item {
         FeedItem { is_repeated: true, .. } => FeedEntryKind::Repeated,
         FeedItem { is_attributed: true, .. } => FeedEntryKind::Saved,
+        // An undone credit has this kind too. A client that knows no `undone` passes over it, whereas a new kind would stop a strict one.
         _ => FeedEntryKind::Unattributed,
     };
     FeedEntry {
@@ -54,6 +55,7 @@ fn entry(item: FeedItem) -> FeedEntry {
         kind,
         txid: outpoint.txid,
         vout: outpoint.vout,
+        undone: item.undone.map(|Undone { customer, amount }| UndoneCredit { customer, amount }),
         customer,
         paid,
         fee: paid.map(|paid| paid.saturating_sub(amount)),

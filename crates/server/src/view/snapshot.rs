@@ -6,7 +6,7 @@ use std::ops::Range;
 use api::{Alarm, RoleKind, Status, SyncState};
 use books::undone::UndonePayouts;
 use chain::Ending;
-use primitives::{BasaltHeight, Key, RequestId, Seq};
+use primitives::{BasaltHeight, Height, Key, RequestId, Seq};
 use replica::{Needs, Unready};
 
 use super::queue::Queue;
@@ -102,11 +102,12 @@ impl Snapshot {
         if is_pruned { Err(deposits::status::doubt::PRUNED.into()) } else { Ok(()) }
     }
 
-    /// Whether it is sure that no deposit of `account` has changed since `mark`.
-    pub(crate) fn is_quiet_since(&self, account: Key, Mark { height, block }: Mark) -> bool {
+    /// Whether it is sure that no deposit of `account` has changed since `mark`, or has a credit in the block `from` or later.
+    pub(crate) fn is_quiet_since(&self, account: Key, Mark { height, block }: Mark, from: Height) -> bool {
         self.standing.meets(Needs::NOTHING.and_deposits())
             && self.status.basalt_height >= Some(height)
             && deposits::records::has_no_deposit_since(self.chain.store(), account, height, block)
+            && deposits::credits::has_none_since(self.chain.store(), account, from)
     }
 
     pub(crate) fn undone_payouts(&self) -> Vec<UndonePayouts> {

@@ -32,7 +32,10 @@ impl Wallet {
             if page.more && Some(page.cursor) <= cursor {
                 return Err(pages::repeated().into());
             }
-            page.items.into_iter().filter(|it| it.height <= last).for_each(|entry| deposits.add(entry));
+            page.items
+                .into_iter()
+                .filter(|it| it.height <= last && it.undone.is_none())
+                .for_each(|entry| deposits.add(entry));
             // A customer can be named any time after the credit.
             cursor = Some(page.cursor)
                 .filter(|it| page.more && (it.height <= last || deposits.unattributed() > 0));
@@ -98,6 +101,7 @@ mod tests {
             kind: FeedEntryKind::Saved,
             txid: own.txid,
             vout: own.vout,
+            undone: None,
             customer: Some(2),
             paid: Some(Sats(310)),
             fee: Some(Sats(10)),

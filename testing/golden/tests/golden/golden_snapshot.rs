@@ -112,8 +112,11 @@ pub(crate) fn joining_rows() -> Vec<(&'static str, Vec<u8>, Vec<u8>)> {
     let ((net, source, SignedSnapshot { commitment, .. }), basalt) = made_after(|basalt| {
         let script_pubkey = chain::deposit_memo(&[(account(1).key(), Sats(9_000))]);
         let memo = bitcoin::TxOut { value: bitcoin::Amount::ZERO, script_pubkey };
+        let outputs = vec![derived(&setup().genesis().first_signers().unwrap()).output(Sats(9_000)), memo];
+        let inputs = |count| vec![bitcoin::OutPoint::null(); count];
         basalt.idle(1);
-        basalt.mine(vec![transaction(vec![bitcoin::OutPoint::null(); 2], vec![bitcoin::TxOut::NULL, memo])]);
+        // The first is a coinbase, whose deposit waits. The second has the form of a forward.
+        basalt.mine(vec![transaction(inputs(1), outputs.clone()), transaction(inputs(2), outputs)]);
     });
     let (manifest, store) = (snapshots::manifest(&*source, commitment.root).unwrap(), MemoryStore::shared());
     for chunk in manifest.chunks() {
@@ -124,7 +127,7 @@ pub(crate) fn joining_rows() -> Vec<(&'static str, Vec<u8>, Vec<u8>)> {
     join::write_sample_rows(&net.genesis, commitment, &shared);
 
     let (chain, mut custody) = (net.open(store.clone()), Custody::open(net.genesis.clone(), shared, vec![]));
-    let mut events = Vec::from_iter((0..8).map(|_| Event::Tick));
+    let (mut events, mut rows) = (Vec::from_iter((0..8).map(|_| Event::Tick)), Vec::new());
     while let Some(event) = events.pop() {
         for action in tell(&mut custody, &chain, None, event) {
             match action {
@@ -133,9 +136,12 @@ pub(crate) fn joining_rows() -> Vec<(&'static str, Vec<u8>, Vec<u8>)> {
                 _ => {}
             }
         }
+        rows.extend(store.rows());
     }
-    let is_its_own = |table: &str| table.starts_with("join/") || table.ends_with("before-snapshot");
-    store.rows().into_iter().filter(|(table, ..)| is_its_own(table)).collect()
+    let own =
+        ["deposits/before-snapshot", "deposits/inherited-claims", "deposits/spends", "deposits/unbooked"];
+    rows.retain(|(table, ..)| table.starts_with("join/") || own.contains(table));
+    rows
 }
 
 #[test]

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
-use chain::Chain;
+use chain::{Block, Chain};
 use deposits::status::deposits::{DepositState, DepositStatus, Reader};
 use deposits::status::doubt::{OLD_BLOCKS, PRUNED};
 use deposits::status::feed::{FeedItem, FeedPlace};
-use primitives::{Height, Key};
+use primitives::{Height, Key, Sats};
 
 use super::Violation;
 use crate::{Cluster, HostId, Users};
@@ -148,7 +148,34 @@ impl Feeds {
                 return Err(Violation::WrongFeed(host, payment.outpoint));
             }
         }
+        self.check_totals(host, chain, &accounts)?;
         check_sightings(cluster, users)
+    }
+
+    /// A client that has followed a feed as the guide says must count just those payments that the sealed log has not undone.
+    fn check_totals(&self, host: HostId, chain: &Chain, accounts: &BTreeSet<Key>) -> Result<(), Violation> {
+        let is_read = |account, height| self.reached.get(&account).is_some_and(|it| it.height > height);
+        let mut standing = BTreeMap::new();
+        for Block { header, body, .. } in sealed_blocks(chain) {
+            let undone = body.rewind.into_iter().flat_map(|it| it.undone).map(|it| (Sats::ZERO, it));
+            for (amount, credit) in undone.chain(body.credits.into_iter().map(|it| (it.amount, it))) {
+                if accounts.contains(&credit.account) && is_read(credit.account, header.height) {
+                    standing.insert((credit.account, credit.origin()), credit.payment.map(|_| amount));
+                }
+            }
+        }
+        for ((account, payment), amount) in standing {
+            let mut feed = self.longest.get(&account).into_iter().flatten();
+            let is_its = |it: &&FeedItem| {
+                it.outpoint == payment
+                    && it.next.height <= chain.sealed().height
+                    && is_read(account, it.next.height)
+            };
+            if amount.is_some_and(|amount| feed.rfind(is_its).map(|it| it.amount) != Some(amount)) {
+                return Err(Violation::WrongFeed(host, payment));
+            }
+        }
+        Ok(())
     }
 
     /// How many entries were `saved` by their credits alone, how many were `saved` otherwise, and how many `repeated`.
@@ -183,9 +210,13 @@ fn without_confirmations(mut entry: DepositStatus) -> DepositStatus {
     entry
 }
 
+fn sealed_blocks(chain: &Chain) -> impl Iterator<Item = Block> {
+    chain.blocks_from(Height(1)).take_while(|it| it.header.height <= chain.sealed().height)
+}
+
 fn sealed_credits(chain: &Chain) -> impl Iterator<Item = (Height, chain::Credit)> {
-    let sealed = chain.blocks_from(Height(1)).take_while(|it| it.header.height <= chain.sealed().height);
-    sealed.flat_map(|block| block.body.credits.into_iter().map(move |it| (block.header.height, it)))
+    sealed_blocks(chain)
+        .flat_map(|block| block.body.credits.into_iter().map(move |it| (block.header.height, it)))
 }
 
 /// Once a node calls the sighting of a payment to an older set sealed, none denies it.
