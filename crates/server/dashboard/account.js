@@ -36,7 +36,7 @@ export async function accountCards(find, account, from, { sealed, pruned }) {
 // The feed's entries for each sealed block of an account, which never change.
 const feedAt = new Map();
 
-/** Only the feed knows which payments a credit stands for, and what they were charged. */
+/** Only the feed knows what a credit's payments were charged, and which those are if it names none. */
 async function withDeposits(find, path, entries, sealed) {
   const heights = entries.filter((it) => it.deposit && it.height <= sealed && !feedAt.has(`${path}/${it.height}`)).map((it) => it.height);
   const items = [];
@@ -48,10 +48,11 @@ async function withDeposits(find, path, entries, sealed) {
     items.push(...(page = next).items);
   }
   for (const height of heights.filter((it) => !lacks(it))) {
-    const found = items.filter((it) => it.height === height);
-    if (found.length && found.every((it) => it.fee !== null)) feedAt.set(`${path}/${height}`, found);
+    const found = items.filter((it) => it.height === height && !it.undone);
+    if (found.length && found.every((it) => it.kind !== "unattributed")) feedAt.set(`${path}/${height}`, found);
   }
-  return entries.map((it) => ({ ...it, deposits: feedAt.get(`${path}/${it.height}`)?.filter((paid) => paid.vault_output === it.deposit) }));
+  const isOf = ({ payment, deposit }, { txid, vout, vault_output }) => (payment ? payment === `${txid}:${vout}` : deposit === vault_output);
+  return entries.map((it) => ({ ...it, deposits: feedAt.get(`${path}/${it.height}`)?.filter((paid) => isOf(it, paid)) }));
 }
 
 /** The feed lists these apart from the saved ones, however old they are. The cursor skips its entries. */
@@ -87,7 +88,8 @@ export const older = (text, { next }) => next !== null && h("a", { href: `#/sear
 
 const link = (text, ends = 5) => searchLink(text, short(text, ends));
 
-function what({ kind, account, height, deposit, request }) {
+function what({ kind, account, height, deposit, payment, request }) {
+  if (payment) return h("a", { href: `#/deposit/${payment.replace(":", "/")}` }, kindName(kind));
   if (deposit) return h("a", { href: `#/credit/${account}/${height}/${deposit}` }, kindName(kind));
   if (!request) return kindName(kind);
   if (request.withdrawal) return h("a", { href: `#/withdrawal/${request.id}` }, `Withdrawal #${count(request.withdrawal.seq)}`);
@@ -101,8 +103,9 @@ export function payments(entries, owner) {
   const parties = (it) => {
     const to = it.deposit ? it.account : (it.to ?? it.request?.withdrawal?.address);
     const signer = it.signer ?? it.spender ?? it.account;
+    const payer = it.payment?.split(":")[0] ?? it.deposits?.[0]?.txid;
     return [
-      it.deposits?.length > 0 && h("div", "by ", link(it.deposits[0].txid), it.deposits.length > 1 && ` and ${count(it.deposits.length - 1)} more`),
+      payer && h("div", "by ", link(payer), it.deposits?.length > 1 && ` and ${count(it.deposits.length - 1)} more`),
       it.request && !isOwn(it) && h("div", "from ", link(it.account)),
       signer !== it.account && h("div", "signed by ", link(signer)),
       it.appointment && h("div", "spender ", link(it.appointment.spender)),
@@ -116,7 +119,8 @@ export function payments(entries, owner) {
   };
   // An incoming transfer's fee is its sender's.
   const fee = (it) => {
-    if (it.deposit) return it.deposits?.length ? `${count(it.deposits.reduce((sum, { fee }) => sum + fee, 0))} sat, deducted` : "see the deposit";
+    const isKnown = it.deposits?.length && it.deposits.every(({ fee }) => fee !== null);
+    if (it.deposit) return isKnown ? `${count(it.deposits.reduce((sum, { fee }) => sum + fee, 0))} sat, deducted` : "see the deposit";
     const charged = it.fee ?? it.request.withdrawal?.fee;
     if (charged === undefined) return it.max_fee !== null && `≤ ${count(it.max_fee)} sat`;
     return it.request && !isIncoming(it) && `${count(charged)} sat`;

@@ -7,6 +7,7 @@ const CONFIRMED_DEPTH = 6;
 // An exchange can pay hundreds of accounts in one transaction.
 const MOST_IN_FULL = 3;
 const PAGE = 200;
+const FIRST_GENESIS_OF_RULES_3 = 6;
 
 const STATES = {
   unconfirmed: ["plain", "In the mempool"],
@@ -26,10 +27,10 @@ const isHeldUp = ({ problem, delay }) => delay || (problem && problem.cause !== 
 /** A node that saw only a payment's reclaim does not know its size. */
 const size = ({ paid, amount }, ...digits) => ((paid ?? amount) === null ? "amount unknown" : btc(paid ?? amount, ...digits));
 
-export async function deposit({ get }, txid, vout) {
+export async function deposit({ get, genesis }, txid, vout) {
   try {
     const found = (await get(`deposits/${encodeURIComponent(txid)}`)).filter((it) => !vout || it.vout === +vout);
-    if (found.length) return [back(), ...depositCards(found, vout)];
+    if (found.length) return [back(), ...depositCards(found, vout, genesis)];
     return [back(), notFound("That output is not a deposit.")];
   } catch (error) {
     if (error.retryable !== false) throw error;
@@ -40,12 +41,12 @@ export async function deposit({ get }, txid, vout) {
 
 const notFound = (advice) => verdict("Deposit", "Not found", advice);
 
-/** One credit merges all of an account's payments in one forward. Only the feed says which those are. */
+/** An older set's credit merges all of an account's payments in one forward. Only the feed says which those are. */
 export async function credit(context, account, height, output) {
   const found = new Map();
   for (let page = { cursor: `${height}-0-0`, more: true }; page.more && parseInt(page.cursor) <= +height; ) {
     page = await context.get(`accounts/${account}/deposit-feed?cursor=${page.cursor}&limit=${PAGE}`);
-    for (const it of page.items) if (it.vault_output === output) found.set(`${it.txid}:${it.vout}`, it);
+    for (const it of page.items) if (it.vault_output === output && !it.undone) found.set(`${it.txid}:${it.vout}`, it);
   }
   const entries = [...found.values()];
   if (entries.length < 2) return deposit(context, ...(entries.length ? [...found.keys()][0] : output).split(":"));
@@ -79,9 +80,9 @@ export async function addressCards({ get, status }, address, { account, epoch, m
 
 const link = ({ txid, vout }) => h("a", { href: `#/deposit/${txid}/${vout}` }, h("code", `${short(txid, 4)}:${vout}`));
 
-export const depositCards = (deposits, inFull) =>
+export const depositCards = (deposits, inFull, genesis) =>
   inFull || deposits.length <= MOST_IN_FULL
-    ? deposits.flatMap((it) => [progress(it), details(it)])
+    ? deposits.flatMap((it) => [progress(it), details(it, genesis)])
     : [depositList("Deposits in this transaction", deposits)];
 
 export function depositList(title, deposits, aside) {
@@ -139,13 +140,16 @@ const note = ({ state, confirmations }, step) =>
     saved: "sealed; no reorg takes the credit back",
   })[step];
 
-function details(deposit) {
+function details(deposit, genesis) {
   const { txid, vout, account, state, paid, amount, max_fee, epoch, basalt_height, spent_by, reclaim_from } = deposit;
   const address = `${location.origin}${location.pathname}#/deposit/${txid}/${vout}`;
+  // A credit knows only the block that brought its payment to the vault.
+  const hasForwardsBlock = state === "saved" && spent_by;
+  const caveat = genesis?.version < FIRST_GENESIS_OF_RULES_3 && ", or the payment's if its signer set is older than version 3 of the rules";
   const rows = [
     ["Basalt transaction", copyable("transaction id", h("a", { href: `v1/deposits/${txid}` }, h("code", txid)))],
     ["Output", String(vout)],
-    basalt_height !== null && ["Basalt block", count(basalt_height)],
+    basalt_height !== null && !hasForwardsBlock && ["Basalt block", count(basalt_height)],
     account && ["Account", copyable("account", searchLink(account))],
     deposit.customer > 0 && ["Customer", String(deposit.customer)],
     deposit.provisional === true && ["Provisional", "This is one node's view, and others may not share it"],
@@ -156,6 +160,7 @@ function details(deposit) {
     spent_by && state === "reclaimed" && ["Reclaim", copyable("reclaim", h("code", spent_by))],
     spent_by && state === "lost" && ["Theft", copyable("theft", h("code", spent_by))],
     spent_by && amount !== null && ["Forward", copyable("forward", searchLink(spent_by))],
+    basalt_height !== null && hasForwardsBlock && ["Forward's block", count(basalt_height) + (caveat || "")],
     reclaim_from !== null && ["If it is not forwarded", `it can be reclaimed from Basalt block ${count(reclaim_from)}`],
     ["Link to this page", copyable("link", h("a", { href: address }, h("code", address)))],
   ];

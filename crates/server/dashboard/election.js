@@ -2,6 +2,7 @@
 
 import { answer, card, copyable, detailsCard, figures, h, keyLink, meter, pill, prose, table } from "./dom.js";
 import { count, day, duration, percent, plural, sentence } from "./format.js";
+import { signerState } from "./signers.js";
 
 // With fewer, an election's rate is mostly luck.
 const BLOCKS_FOR_A_RATE = 30;
@@ -136,6 +137,11 @@ export function keyDetails(key, { epoch, seats, leaders, unenrolled }, office, i
       ? `It has ${plural(barred.weight, "block")}, and cannot win until its signer enrols.`
       : "It is not among the leaders, so it would win no seat if the election closed now.";
   const offices = [device && ["In office", device.name ?? "a device"], seat(office, "In office"), seat(office.elected, "Elected")];
+  // A member of an earlier set signs the payouts until the baton has left it.
+  offices.push(seat(office.baton_holder, "Holds the baton"));
   if (!isProducer && !leader && !barred && !offices.some(Boolean)) return null;
-  return detailsCard([["Key", copyable("key", h("code", key))], ...offices, !device && [`Election for epoch ${epoch}`, standing]]);
+  const signer = device ?? [office, office.baton_holder, office.elected].map((set) => among(set?.members.signers)).find(Boolean);
+  const reason = signer?.withholding ? signer.last_answer : signer?.waiting && signer.hindrance;
+  const presence = signer && ["Its signer", [signerState(signer, office.hears_all), reason && h("div.why.muted", prose(sentence(reason.message)))]];
+  return detailsCard([["Key", copyable("key", h("code", key))], ...offices, presence, !device && [`Election for epoch ${epoch}`, standing]]);
 }

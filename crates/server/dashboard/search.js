@@ -55,7 +55,7 @@ export async function results(context, text, from) {
     // An account is shown even while the node cannot say who is in office.
     account?.advertised && !from && (await keyCard(find, inHex(account.key), true).catch(() => null)),
     owner && (await addressCards(context, address, owner, from)),
-    depositCards(deposits, vout),
+    depositCards(deposits, vout, context.genesis),
     lists.map((it) => it?.items?.length > 0 && card("full", it.title, older(text, it), h("p.detail", h("code", text)), payments(it.items))),
     request && !from && (await withdrawal(context, request.id)).slice(1),
   ];

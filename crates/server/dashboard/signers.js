@@ -89,13 +89,15 @@ function names(label, signers, tone) {
   return signers.length > 0 && h(`p.absent.${tone}`, label, named);
 }
 
+/** Whether a device or a member signs, as a pill. */
+export function signerState({ live, waiting, hindrance, withholding }, hearsAll) {
+  if (withholding) return pill("bad", "Not signing");
+  if (waiting) return pill("warn", HINDRANCES[hindrance.cause] ?? "Not ready");
+  return live ? pill("good", "Online") : pill(hearsAll ? "warn" : "plain", hearsAll ? "Missing" : "Not heard");
+}
+
 /** A row for each member in office, the heaviest first. `seats` are this node's own. */
 export function memberList({ epoch, hears_all, members }, seats = []) {
-  const state = ({ live, waiting, hindrance, withholding }) => {
-    if (withholding) return pill("bad", "Not signing");
-    if (waiting) return pill("warn", HINDRANCES[hindrance.cause] ?? "Not ready");
-    return live ? pill("good", "Online") : pill(hears_all ? "warn" : "plain", hears_all ? "Missing" : "Not heard");
-  };
   const answer = ({ last_answer: last }) =>
     last
       ? [`${last.answer}, ${duration(last.seconds_ago)} ago`, last.refusal && h("div.why.muted", prose(sentence(last.message)))]
@@ -106,7 +108,7 @@ export function memberList({ epoch, hears_all, members }, seats = []) {
     ["Weight", "number", ({ weight }) => `${count(weight)} (${percent(weight, members.total)})`],
     hears_all && ["Last answer", "number.wide", answer],
     hears_all && ["Requests signed", "number", share],
-    ["State", "number", state],
+    ["State", "number", (it) => signerState(it, hears_all)],
   ];
   const note = hears_all
     ? "These are the answers to this device's latest proposals. It usually asks only as many members as it needs."
