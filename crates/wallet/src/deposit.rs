@@ -33,6 +33,11 @@ pub(super) struct Args {
     // The comment on `Command` in lib.rs says why every `--wait` is off.
     #[arg(long, requires = "amount")]
     wait: bool,
+    /// Show a new address without waiting until a sealed block records it. Announce each payment that is made before then.
+    // It saves about six minutes for each new address. It is off because a node that loses its disk meanwhile forgets the address. Use it
+    // if you pay the address yourself. See journal/bugs/wallet-shows-an-address-that-one-disk-holds.md.
+    #[arg(long)]
+    at_once: bool,
     /// On a test network: have Basalt's faucet pay this much, and follow the payment.
     #[arg(long, value_name = "AMOUNT", requires = "credential", conflicts_with = "amount")]
     pub(super) faucet: Option<Amount>,
@@ -51,8 +56,10 @@ struct Instructions {
 impl Wallet {
     pub(super) async fn deposit(&self, args: Args) -> anyhow::Result<()> {
         let (account, amount) = (self.owner()?, args.amount.or(args.faucet));
+        // The faucet's payment is followed from here, and the node is reminded of its address.
+        let at_once = args.at_once || args.faucet.is_some();
         let Instructions { outputs, json, rows } =
-            self.to_own_address(account, amount, args.max_fee, args.customer).await?;
+            self.to_own_address(account, amount, args.max_fee, args.customer, at_once).await?;
         if let Some((_, credential)) = args.faucet.zip(args.credential) {
             let txid = ask_faucet(&self.basalt, credential, outputs).await?;
             return self.reminding(self.follow_deposits(txid)).await;
@@ -70,6 +77,7 @@ impl Wallet {
         amount: Option<Amount>,
         at_most: Option<Amount>,
         customer: Option<u32>,
+        at_once: bool,
     ) -> anyhow::Result<Instructions> {
         let max_fee = at_most.map(usual_limit).transpose()?;
         // Only a plain address keeps to a limit whatever is paid.
@@ -79,6 +87,10 @@ impl Wallet {
         if amount.is_some_and(|amount| amount.0 < to.minimum) {
             let message = format!("the least deposit to this address is {}", Amount(to.minimum));
             return Err(advise(message, "Deposit more, or set a lower limit with --max-fee.").into());
+        }
+        if !at_once {
+            to = self.await_copy(to).await?;
+            anyhow::ensure!(to.copied, crate::copied::not_copied(&to));
         }
         let limit = match (amount, customer) {
             (Some(paid), _) => {

@@ -94,12 +94,22 @@ impl Wallet {
         account: Key,
         is_old: impl Fn(&Deposit) -> bool,
     ) -> Result<Vec<Deposit>, ClientError> {
-        let (mut deposits, mut pages) = (Vec::new(), Pages::of_deposits());
+        Ok(self.deposits_and_gap(account, is_old).await?.0)
+    }
+
+    /// The same, and the node's words if it has refused to list older ones.
+    pub(super) async fn deposits_and_gap(
+        &self,
+        account: Key,
+        is_old: impl Fn(&Deposit) -> bool,
+    ) -> Result<(Vec<Deposit>, Option<String>), ClientError> {
+        let (mut deposits, mut pages, gap) = (Vec::new(), Pages::of_deposits(), std::sync::OnceLock::new());
         let read = async |from: Option<u64>| {
             let limit = Some(if from.is_some() { MAX_PAGE } else { LISTED });
             match self.node.deposits_page(account, PageQuery { from, limit }).await {
                 // It has listed all that it keeps.
-                Err(error) if from.is_some() && error.code() == Some(ErrorCode::Pruned) => {
+                Err(ClientError::Api(error)) if from.is_some() && error.code == ErrorCode::Pruned => {
+                    gap.get_or_init(|| error.message);
                     Ok(api::Page { items: Vec::new(), next: None })
                 }
                 page => page,
@@ -112,7 +122,7 @@ impl Wallet {
                 break;
             }
         }
-        Ok(deposits)
+        Ok((deposits, gap.into_inner()))
     }
 }
 

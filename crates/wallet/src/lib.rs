@@ -8,6 +8,7 @@ mod balance;
 mod calls;
 mod checkout;
 mod command;
+mod copied;
 mod customers;
 mod deposit;
 mod deposit_status;

@@ -136,8 +136,8 @@ async fn the_advice_to_announce_a_payment_names_its_customer() {
     };
     let full = crate::proxy::start(network.operator_url("device-1"), refuse).await;
 
-    let (_, said) =
-        network.output(network.command(&["wallet", "deposit", "--customer", "7", "--node", &full])).await;
+    let command = ["wallet", "deposit", "--at-once", "--customer", "7", "--node", &full];
+    let (_, said) = network.output(network.command(&command)).await;
 
     assert!(said.contains("`larkspur wallet announce TXID --customer 7`"), "{said}");
 }

@@ -30,6 +30,22 @@ async fn a_payment_is_found_although_its_node_lost_its_disk_as_soon_as_it_called
 }
 
 #[tokio::test]
+async fn the_wallet_shows_no_address_that_its_node_could_still_lose() {
+    let mut network = with_basalt_paused().await;
+    let shown = network.run(&["wallet", "deposit"]).await.unwrap();
+    let to: api::DepositAddress = serde_json::from_value(shown).unwrap();
+    network.kill("device-1");
+    std::fs::remove_dir_all(network.path("device-1")).unwrap();
+
+    let txid = pay(&network, &[(&to.script, COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+
+    assert!(to.copied);
+    let other = network.client("producer-3");
+    until("another node finds it", async || other.deposits(txid).await.ok()).await;
+}
+
+#[tokio::test]
 async fn a_node_goes_on_giving_a_batch_while_it_derives_its_new_watch() {
     let network = with_basalt_paused().await;
     let (node, account) = (network.client("producer-3"), network.key("wallet"));

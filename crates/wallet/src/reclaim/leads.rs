@@ -36,6 +36,8 @@ pub(super) struct Leads {
     pub(super) vaults: Vaults,
     /// The payments that the node knows.
     pub(super) known: Vec<Deposit>,
+    /// Why it may know no older ones.
+    gap: Option<String>,
     /// Whether they come from a node that is up to date, and so knows every signer set and how far Basalt is.
     pub(super) is_current: bool,
     /// The node's, if there is one.
@@ -48,8 +50,11 @@ pub(super) struct Leads {
 impl Leads {
     /// Why the search may miss old payments.
     pub(super) fn blind_spot(&self, args: &Search) -> Option<String> {
-        let pruned = self.status.as_ref()?.pruned.filter(|_| args.scan.is_none())?;
-        Some(format!("this node prunes, and lists no payment from {} or before", pruned.basalt_height))
+        let pruned =
+            self.status.as_ref()?.pruned.map(|it| {
+                format!("this node prunes, and lists no payment from {} or before", it.basalt_height)
+            });
+        pruned.or(self.gap.clone()).filter(|_| args.scan.is_none())
     }
 }
 
@@ -97,6 +102,7 @@ impl Wallet {
             skips_noted,
             vaults: Vaults::new(noted.iter().filter_map(Entry::vault)),
             known: Vec::new(),
+            gap: None,
             is_current: false,
             status: None,
             first_block: BasaltHeight::default(),
@@ -121,17 +127,17 @@ impl Wallet {
         let vaults = Vaults::new(
             sets.iter().map(|set| set.script.clone()).chain(noted.iter().filter_map(Entry::vault)),
         );
-        let mut known = match if is_behind {
-            Ok(Vec::new())
+        let (mut known, gap) = match if is_behind {
+            Ok(Default::default())
         } else {
-            self.deposits_down_to(account, |_| false).await
+            self.deposits_and_gap(account, |_| false).await
         } {
             Err(error) if args.scan.is_some() => {
                 eprintln!(
                     "warning: the node does not list your deposits: {}. If you chose a fee limit on another machine, give it with --max-fee.",
                     explain(&error.into()).message
                 );
-                Vec::new()
+                Default::default()
             }
             listed => listed?,
         };
@@ -158,6 +164,7 @@ impl Wallet {
             skips_noted,
             vaults,
             known,
+            gap,
             is_current: !is_behind,
             status: Some(with_retries(async || self.node.status().await).await?),
             first_block: genesis.basalt.height,

@@ -46,6 +46,9 @@ impl Wallet {
             let query = DepositAddressQuery { customer, ..DepositAddressQuery::default() };
             fresh.insert(customer, self.checked_address(account, query).await?);
         }
+        for to in fresh.values_mut().filter(|it| it.good_for_seconds > 0) {
+            *to = self.await_copy(to.clone()).await?;
+        }
         // Nothing may fail once a reclaim is sent, or the user would not be told of it.
         for (address, utxo) in &found.unspent {
             let customer = address.terms().customer;
