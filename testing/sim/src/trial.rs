@@ -418,6 +418,9 @@ impl Trial {
                 baton = ?custody.basalt().baton().map(|baton| (baton.paid, baton.relies_on)),
                 home = ?custody.addresses().home().map(Vault::epoch),
                 pending = custody.payouts().pending().is_some(),
+                balance = ?custody.reserve().balance(chain),
+                addresses = ?Vec::from_iter(custody.addresses().statuses().into_iter().filter(|it| it.coins > 0)),
+                mempool = ?Vec::from_iter(self.cluster.ledger().mempool().entries().map(|it| (it.txid, it.rate()))),
             );
         }
     }

@@ -169,26 +169,47 @@ impl Users {
     /// A recipient of a pending payout hangs a large spend on it. False if none can.
     pub fn pin(&self, cluster: &mut Cluster, rate: Rate) -> bool {
         let vbytes = cluster.ledger().rules().max_tx_vbytes * LARGE_TENTHS / 10;
-        let pending = cluster.ledger().mempool().entries().flat_map(|entry| {
+        let child = self.child(cluster, rate.fee(vbytes), vec![filler::padding(vbytes)]);
+        child.is_some_and(|child| cluster.broadcast(child).is_ok())
+    }
+
+    /// A recipient spends its pending payment together with a stranger's stuck transaction, and pays `rate` for both. Beside the payout
+    /// alone, that small child looks rich. False if none can.
+    pub fn spend_with_a_stuck_parent(&mut self, cluster: &mut Cluster, rate: Rate) -> bool {
+        let (rules, script) = (cluster.ledger().rules(), recipient(usize::from(u16::MAX)));
+        let vbytes = rules.max_tx_vbytes / 2;
+        let outputs =
+            [TxOut { value: PIN_CHANGE, script_pubkey: script.to_p2wsh() }, filler::padding(vbytes)];
+        let stuck = self.faucet.pay(cluster.ledger(), &outputs, Some(rules.min_relay_rate)).ok();
+        let Some((stuck, mut child)) = stuck.zip(self.child(cluster, rate.fee(vbytes), Vec::new())) else {
+            return false;
+        };
+        let (previous_output, witness) =
+            (OutPoint::new(stuck.compute_txid(), 0), Witness::from_slice(&[script]));
+        child.input.push(TxIn { previous_output, witness, ..TxIn::default() });
+        [stuck, child].into_iter().all(|tx| cluster.broadcast(tx).is_ok())
+    }
+
+    /// A spend of the first pending payment that can pay `fee`.
+    fn child(&self, cluster: &Cluster, fee: Amount, more_outputs: Vec<TxOut>) -> Option<Transaction> {
+        let mut pending = cluster.ledger().mempool().entries().flat_map(|entry| {
             (0..).zip(&entry.tx.output).map(|(vout, output)| (OutPoint::new(entry.txid, vout), output))
         });
-        let child = pending.into_iter().find_map(|(coin, output)| {
+        let (coin, number, value) = pending.find_map(|(coin, output)| {
             let number = self.withdrawals.iter().position(|withdrawal| withdrawal.payment == *output)?;
-            let value = output.value.checked_sub(rate.fee(vbytes)).filter(|&rest| rest >= PIN_CHANGE)?;
-            let outputs =
-                vec![TxOut { value, script_pubkey: ScriptBuf::new().to_p2wsh() }, filler::padding(vbytes)];
-            Some(Transaction {
-                version: transaction::Version::TWO,
-                lock_time: absolute::LockTime::ZERO,
-                input: vec![TxIn {
-                    previous_output: coin,
-                    witness: Witness::from_slice(&[recipient(number)]),
-                    ..TxIn::default()
-                }],
-                output: outputs,
-            })
-        });
-        child.is_some_and(|child| cluster.broadcast(child).is_ok())
+            Some((coin, number, output.value.checked_sub(fee).filter(|&rest| rest >= PIN_CHANGE)?))
+        })?;
+        Some(Transaction {
+            version: transaction::Version::TWO,
+            lock_time: absolute::LockTime::ZERO,
+            input: vec![TxIn {
+                previous_output: coin,
+                witness: Witness::from_slice(&[recipient(number)]),
+                ..TxIn::default()
+            }],
+            output: [vec![TxOut { value, script_pubkey: ScriptBuf::new().to_p2wsh() }], more_outputs]
+                .concat(),
+        })
     }
 
     /// Strangers send about `blocks` blocks' worth at `rate`. Blocks of Bitcoin's size are filled with signature operations,
@@ -208,6 +229,15 @@ impl Users {
             let funding = send(cluster, &filler::heavy_coins(rate));
             funding.is_some_and(|txid| cluster.broadcast(filler::heavy_spend(txid, rate)).is_ok())
         })
+    }
+
+    /// Strangers keep two blocks' worth of small transactions in the mempool at `rate`, so nothing that pays less finds a gap. The estimate
+    /// for later blocks does not show them.
+    pub fn crowd(&mut self, cluster: &mut Cluster, rate: Rate) {
+        while cluster.ledger().mempool().vbytes() < 2 * cluster.ledger().rules().max_block_vbytes
+            && let Ok(tx) = self.faucet.pay(cluster.ledger(), &[filler::padding(100)], Some(rate))
+            && cluster.broadcast(tx).is_ok()
+        {}
     }
 
     /// A stranger pays the vault in a transaction that is a copy of the newest payout in all but its inputs: a baton,
