@@ -58,7 +58,7 @@ pub struct Params {
     /// What the reserve is meant to hold. Prices rise while it holds less, and sweeps leave a quarter of it for payouts.
     pub reserve_target: Sats,
     /// The dearest market that the vault prepares for, in satoshis per 1,000 vB. It sizes what the baton keeps for evicting a pin.
-    /// Payouts follow the market beyond it, but fund no sweep that nobody waits for.
+    /// Payouts follow the market beyond it, but sweeps that nobody waits for are neither funded nor made.
     pub fee_cap: FeeRate,
     /// The most that Basalt's fees may take from the reserve at once, and again for each 144 Basalt blocks.
     pub daily_fee_limit: Sats,
