@@ -5,6 +5,9 @@
 //!
 //! Believing a pause is always safe. So it counts in any copy of the record, whether or not the rest of that copy does, until a copy
 //! shows that this very pause has ended.
+//!
+//! Only the time for which a process has held it counts. A node cannot tell that its clock and its chain are both days behind, so no date
+//! that it could write down would be safe.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{DAY_SLOTS, Genesis};
@@ -18,6 +21,9 @@ const STEP_SECONDS: u64 = 3_600;
 
 /// An older disk than this many orders can bring back a pause that was ended, for what is left of its time.
 const REMEMBERED: usize = 32;
+
+/// What is left of a pause from version 1 of the record, which held only its date.
+const UNTIMED: Millis = Millis::MAX;
 
 /// What a node believes of the time. Its wall clock alone may be days out, in either direction.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,7 +39,7 @@ pub struct BelievedTime {
 /// When a pause will end by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Expiry {
-    /// The Unix time.
+    /// The Unix time, if the process runs until then.
     pub at: Millis,
     /// How long that is from now.
     pub left: Millis,
@@ -50,9 +56,9 @@ pub(crate) struct Pauses {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Pause {
     id: u64,
-    /// The Unix time at which it expires. Only this accounts for the time in which no process runs.
+    /// The Unix time at which it was to expire when it was ordered. It ends only a pause that is [`UNTIMED`].
     until: Millis,
-    /// How much longer processes hold it at most, by their steady clocks. It ends a pause that was ordered on a clock far ahead.
+    /// How much longer processes hold it, by their steady clocks.
     left: Millis,
 }
 
@@ -61,14 +67,12 @@ struct Pause {
 pub(crate) struct Timer {
     /// `None` until the process is told, so a pause holds from the start.
     now: Option<BelievedTime>,
-    /// The current pause was ordered in this process, whose steady clock therefore knows its whole age.
-    saw_the_order: bool,
 }
 
 impl Pauses {
     /// What version 1 of the record held: the time at which the last pause expires, or zero.
     pub(crate) fn expiring_at(until: Millis) -> Self {
-        let current = (until > Millis::ZERO).then_some(Pause { id: until.0, until, left: Millis::MAX });
+        let current = (until > Millis::ZERO).then_some(Pause { id: until.0, until, left: UNTIMED });
         Self { current, ended: Vec::new() }
     }
 
@@ -97,12 +101,11 @@ impl Pauses {
 
 impl Timer {
     /// Starts a new pause in place of any other. `entropy` differs at every start.
-    pub(crate) fn begin(&mut self, pauses: &mut Pauses, genesis: &Genesis, entropy: [u8; 32]) {
+    pub(crate) fn begin(&self, pauses: &mut Pauses, genesis: &Genesis, entropy: [u8; 32]) {
         pauses.end();
         let [a, b, c, d, e, f, g, h, ..] = Digest::of("signer/pause", &(entropy, &*pauses)).0;
         let (id, left) = (u64::from_le_bytes([a, b, c, d, e, f, g, h]), genesis.real_time(PAUSE_SECONDS));
         pauses.current = Some(Pause { id, until: self.now.unwrap_or_default().latest + left, left });
-        self.saw_the_order = true;
     }
 
     /// Lets the time pass, and says whether the record should now be written.
@@ -110,23 +113,22 @@ impl Timer {
         let elapsed = now.steady.since(self.now.replace(now).unwrap_or(now).steady);
         let Some(pause) = &mut pauses.current else { return false };
         let (before, step) = (*pause, genesis.real_time(STEP_SECONDS));
+        if pause.left == UNTIMED {
+            pause.left = pause.until.since(now.earliest);
+        }
         pause.left = pause.left.min(genesis.real_time(PAUSE_SECONDS)).since(elapsed);
         if pause.left == Millis::ZERO {
             pauses.end();
             return true;
         }
-        // The clock was behind at the order, and a later process would end the pause early.
-        if self.saw_the_order && now.earliest + pause.left > pause.until + step {
-            pause.until = now.earliest + pause.left;
-        }
         let steps = |pause: &Pause| pause.left.0.div_ceil(step.0.max(1));
-        pause.until != before.until || steps(pause) != steps(&before)
+        steps(pause) != steps(&before)
     }
 
     /// When the pause expires, while there is one.
     pub(crate) fn expiry(&self, pauses: &Pauses) -> Option<Expiry> {
         let (Pause { until, left, .. }, now) = (pauses.current?, self.now.unwrap_or_default());
-        let left = if self.saw_the_order { left } else { left.min(until.since(now.earliest)) };
-        (left > Millis::ZERO).then_some(Expiry { at: until.min(now.latest + left), left })
+        let left = if left == UNTIMED { until.since(now.earliest) } else { left };
+        Some(Expiry { at: now.latest + left, left })
     }
 }

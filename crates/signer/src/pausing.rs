@@ -6,8 +6,8 @@ use crate::pause::{BelievedTime, Expiry};
 use crate::signer::Signer;
 
 impl Signer {
-    /// Stops its attestations, its votes for statements and its signatures on payouts, for three days of chain time from the time that
-    /// it was last [told](Self::set_time). The record holds that, so it outlasts a restart.
+    /// Stops its attestations, its votes for statements and its signatures on payouts, until processes have held the pause for three
+    /// days of chain time. The record holds what is left, so it outlasts a restart.
     pub fn pause(&self, chain: &Chain) {
         self.bind(|state| {
             state.timer.begin(&mut state.record.pauses, chain.genesis(), state.entropy);

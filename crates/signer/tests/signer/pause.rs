@@ -70,27 +70,19 @@ fn a_paused_member_attests_nothing_until_three_days_after_its_last_renewal() {
     assert!(!attests_at(day.times(5).since(Millis(1))) && attests_at(day.times(5)));
 }
 
+/// The node cannot tell this from an outage of 400 hours.
 #[test]
-fn the_time_in_which_no_process_runs_counts_once_both_the_clock_and_the_chain_show_it() {
+fn a_pause_that_was_ordered_while_the_clock_and_the_chain_were_behind_lasts_three_days_through_a_restart() {
     let mut bench = Bench::warm();
     is_paused_at(&bench, 100, 100, 0);
     pause(&bench);
-    bench.restart();
-
-    assert!(is_paused_at(&bench, 171, 500, 0) && !is_paused_at(&bench, 172, 172, 0));
-    // A clock that had jumped ahead, and is put right, has not ended it.
-    assert!(is_paused_at(&bench, 101, 101, 0));
-}
-
-#[test]
-fn a_pause_that_was_ordered_on_a_clock_that_is_behind_lasts_three_days() {
-    let mut bench = Bench::warm();
-    is_paused_at(&bench, 100, 100, 0);
-    pause(&bench);
-    assert!(is_paused_at(&bench, 501, 501, 1));
+    assert!(is_paused_at(&bench, 101, 101, 1));
 
     bench.restart();
-    assert!(is_paused_at(&bench, 571, 571, 0) && !is_paused_at(&bench, 572, 572, 0));
+    assert!(is_paused_at(&bench, 501, 501, 0));
+    assert!(is_paused_at(&bench, 571, 571, 70) && !is_paused_at(&bench, 572, 572, 71));
+    bench.restart();
+    assert!(!is_paused_at(&bench, 100, 100, 0), "a clock that goes back does not revive it");
 }
 
 #[test]
