@@ -4,6 +4,7 @@
 //! `status` is what users and operators are told.
 
 mod custody;
+pub mod seatings;
 pub mod snapshots;
 mod status;
 #[cfg(feature = "testing")]

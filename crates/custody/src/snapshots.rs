@@ -9,6 +9,8 @@ use primitives::{Digest, Height};
 use snapshot::{Commitment, Manifest, SnapshotError};
 use store::{SharedStore, Store, Table};
 
+use crate::seatings::Comparison;
+
 /// By the height of their blocks. Their manifests and chunks are on the shelf, unless the disk was full.
 const KEPT: Table<Height, Commitment> = Table::state("snapshots/kept");
 
@@ -34,11 +36,7 @@ pub fn chunk(store: &dyn Store, digest: Digest) -> Option<Vec<u8>> {
 ///
 /// They outweigh this node, as in a seal, so it goes on. But its store or its build is wrong.
 pub fn disputed(chain: &Chain) -> Option<Commitment> {
-    let (own, signed) = kept(chain.store()).into_iter().rev().find_map(|own| {
-        let signed = chain.commitment_at(own.block.height)?;
-        (signed.basalt_block == own.basalt_block).then_some((own, signed))
-    })?;
-    (own != signed).then_some(signed)
+    Comparison::newest(chain)?.disputed()
 }
 
 /// Notes a snapshot that has been [made](make).

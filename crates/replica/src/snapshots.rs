@@ -14,6 +14,7 @@ use store::SharedStore;
 use vault::Seat;
 
 use crate::context::Context;
+use crate::twins::Twins;
 use crate::wire::Gossip;
 use crate::{Misbehaviour, Spawn, Verdict};
 
@@ -32,13 +33,14 @@ pub(crate) struct Snapshots {
     own: Vec<SnapshotSignature>,
     /// The tip's height when each signature was last gossiped or relayed.
     spread_at: BTreeMap<(BlockId, Seat), Height>,
+    pub(crate) twins: Twins,
 }
 
 impl Snapshots {
     pub(crate) fn open(store: SharedStore) -> Self {
         let unsigned = custody::snapshots::kept(&*store);
-        let (spawn, waiting, making, own, spread_at) = Default::default();
-        Self { store, spawn, waiting, making, unsigned, own, spread_at }
+        let (spawn, waiting, making, own, spread_at, twins) = Default::default();
+        Self { store, spawn, waiting, making, unsigned, own, spread_at, twins }
     }
 
     /// Call it at each tick. A node that is catching up passes many cuts, and makes a snapshot only of the last.
@@ -57,6 +59,9 @@ impl Snapshots {
             }
         }
         self.collect();
+        if self.making.is_none() {
+            self.twins.step(cx);
+        }
         for commitment in std::mem::take(&mut self.unsigned) {
             self.own.extend(cx.keys.signer.sign_snapshot(&cx.chain, commitment));
         }

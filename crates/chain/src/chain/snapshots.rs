@@ -33,8 +33,13 @@ pub enum Pooled {
 impl Chain {
     /// The chain's part of a snapshot at the newest sealed block that closes an election, unless it has been taken since the node passed it.
     /// An [audit](Self::serve_an_audit) gets them all, oldest first, even if one seal passes several.
+    ///
+    /// A node gets it only once a seal covers its block. After a settlement, a seating below that block may still come.
     pub fn take_cut(&mut self) -> Option<Cut> {
-        self.cuts.pop_front()
+        let covered = self.last_seal().map(|seal| seal.block().height);
+        let cut =
+            self.cuts.pop_front_if(|cut| self.serves_an_audit || Some(cut.header().height) <= covered)?;
+        Some(cut.with_offices(self.offices()))
     }
 
     /// Call it when the store holds exactly the state of the sealed block.
@@ -42,7 +47,7 @@ impl Chain {
         let closes = self.sealed_state.turnouts.back().is_some_and(|it| it.closing == self.sealed());
         if closes && self.sealed_state.rules().commits_to_snapshots() {
             let (store, header) = (self.store.snapshot(), *self.tree.root_header());
-            let cut = Cut::new(self.genesis.clone(), store, header, &self.sealed_state, self.offices());
+            let cut = Cut::new(self.genesis.clone(), store, header, &self.sealed_state);
             self.cuts.retain(|_| self.serves_an_audit);
             self.cuts.push_back(cut);
         }
@@ -81,6 +86,13 @@ impl Chain {
         self.signatures.0.retain(|&(block, _), _| snapshots::is_open(&self.tip_state, block));
         self.signatures.0.insert((commitment.block, seat), signed);
         Pooled::New
+    }
+
+    /// Whether a signer has signed another root for the same two blocks, while no block commits to either.
+    pub fn is_signed_otherwise(&self, own: &Commitment) -> bool {
+        let is_rival = |it: Commitment| it != *own && Commitment { root: own.root, ..it } == *own;
+        self.signatures.0.values().any(|it| is_rival(it.commitment))
+            && self.snapshot_signers(own.block).is_some()
     }
 
     /// The snapshot that the next block should commit to, if both layers have signed one.

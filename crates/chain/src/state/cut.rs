@@ -26,22 +26,30 @@ pub struct Cut {
     offices: Vec<Office>,
 }
 
+/// The name of the one part that follows from seals, and not from blocks.
+pub const OFFICES_PART: &str = "offices";
+
+/// Those of a chain's `offices` that its snapshot at `height` holds. Nodes may yet differ on a seating at the block itself.
+pub fn offices_in_snapshot<'a>(
+    offices: impl IntoIterator<Item = &'a Office>,
+    height: Height,
+) -> impl Iterator<Item = &'a Office> {
+    offices.into_iter().skip(1).filter(move |office| office.block.height < height)
+}
+
 fn lacks(what: &str) -> SnapshotError {
     SnapshotError::Unusable(format!("this node lacks {what} that it must hold"))
 }
 
 impl Cut {
     /// `store` is a snapshot whose sealed state is `state`, after the block of `header`.
-    pub(crate) fn new(
-        genesis: Arc<Genesis>,
-        store: SharedStore,
-        header: Header,
-        state: &State,
-        offices: &[Office],
-    ) -> Self {
-        // Nodes may yet differ on a seating at the block itself.
-        let seated = offices.iter().skip(1).filter(|office| office.block.height < header.height);
-        Self { genesis, header, state: state.frozen_in(&store), offices: seated.cloned().collect(), store }
+    pub(crate) fn new(genesis: Arc<Genesis>, store: SharedStore, header: Header, state: &State) -> Self {
+        Self { genesis, header, state: state.frozen_in(&store), offices: Vec::new(), store }
+    }
+
+    /// A seating below its block may come after the cut was made.
+    pub(crate) fn with_offices(self, offices: &[Office]) -> Self {
+        Self { offices: offices_in_snapshot(offices, self.header.height).cloned().collect(), ..self }
     }
 
     /// The network's founding file.
@@ -70,7 +78,7 @@ impl Cut {
     ) -> Result<(), SnapshotError> {
         self.write_state(writer)?;
         let store = &*self.store;
-        writer.rows("offices", &self.offices)?;
+        writer.rows(OFFICES_PART, &self.offices)?;
         writer.rows("undone-credits", store::rows_from(store, UNDONE.name(), Vec::new()))?;
         writer.rows("repayments", store::rows_from(store, REPAID.name(), Vec::new()))?;
         let (references, newest) =

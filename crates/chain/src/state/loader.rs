@@ -90,7 +90,7 @@ impl<'a> Loader<'a> {
         self.table("elections", &tables::ELECTIONS, |it: &SignerSet| it.epoch().0.into())?;
         self.table("last-credit", &tables::LAST_CREDIT, |_| ())?;
         self.table("first-extended", &tables::FIRST_EXTENDED, |_| ())?;
-        self.table("offices", &OFFICES, Office::epoch)?;
+        self.table(super::OFFICES_PART, &OFFICES, Office::epoch)?;
         self.keyed("undone-credits", UNDONE.name())?;
         self.keyed("repayments", REPAID.name())?;
         let (part, shelf) = (self.reader.unopened(reference_list::PART)?, self.store.shelf());

@@ -14,7 +14,7 @@ mod tree;
 pub(crate) use accounts::Accounts;
 pub use accounts::{ACCOUNT_ROWS, Account};
 pub use advances::UndoneCredit;
-pub use cut::Cut;
+pub use cut::{Cut, OFFICES_PART, offices_in_snapshot};
 pub(crate) use cut::{first_watched, last_block_left_out};
 pub use loader::Loader;
 pub(crate) use references::{BestReferences, Searched, UsedReferences};

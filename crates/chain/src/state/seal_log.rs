@@ -94,9 +94,9 @@ impl SealLog {
 
     /// Records a valid seal. `incoming` is the set that takes office in it, if one does.
     pub(crate) fn insert(&mut self, store: &dyn Store, seal: Seal, incoming: Option<SignerSet>) {
-        let Statement { number, block, basalt_height, sitting, office: epoch, .. } = seal.statement;
+        let Statement { block, office: epoch, .. } = seal.statement;
         if let Some(signers) = incoming {
-            let office = Office { signers, basalt_height, seal: number, block, succeeds: Some(sitting) };
+            let office = Office::seated_by(&seal.statement, signers);
             OFFICES.put(store, &epoch, &office);
             let place = self.offices.partition_point(|it| it.epoch() < epoch);
             Arc::make_mut(&mut self.offices).insert(place, office);
@@ -106,6 +106,24 @@ impl SealLog {
         if epoch == self.office().epoch() {
             SEAL_AT_HEIGHT.put(store, &block.height, &key_of(&seal));
             self.last = Some(seal);
+        }
+    }
+
+    /// Puts `office`, with its valid `seal`, in place of the one that a twin has seated.
+    pub(crate) fn reseat(&mut self, store: &dyn Store, office: Office, seal: Seal) {
+        let epoch = office.epoch();
+        OFFICES.put(store, &epoch, &office);
+        let own = Arc::make_mut(&mut self.offices).iter_mut().find(|it| it.epoch() == epoch);
+        // A peer that replays the blocks must not be given the twin that has lost.
+        if let Some(lost) = own.map(|own| std::mem::replace(own, office))
+            && SEAL_AT_HEIGHT.get(store, &lost.block.height) == Some((epoch, lost.seal))
+        {
+            SEAL_AT_HEIGHT.remove(store, &lost.block.height);
+        }
+        if self.last().is_some_and(|last| key_of(last) < key_of(&seal)) {
+            self.insert(store, seal, None);
+        } else {
+            Self::put_old(store, &seal);
         }
     }
 

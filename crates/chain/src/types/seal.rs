@@ -199,6 +199,11 @@ impl OfficeSummary {
 }
 
 impl Office {
+    pub(crate) fn seated_by(statement: &Statement, signers: SignerSet) -> Self {
+        let Statement { number, block, basalt_height, sitting, .. } = *statement;
+        Self { signers, basalt_height, seal: number, block, succeeds: Some(sitting) }
+    }
+
     /// The epoch that the set was elected for.
     pub fn epoch(&self) -> Epoch {
         self.signers.epoch()

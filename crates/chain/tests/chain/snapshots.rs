@@ -117,20 +117,55 @@ fn a_producer_carries_a_quorum_once_and_again_after_a_reorg_whatever_a_liar_sign
     assert_eq!(Vec::from_iter(chain.commitments()), [(carrier, it)]);
 }
 
+fn root(chain: &mut Chain) -> Digest {
+    let (cut, mut writer) = (chain.take_cut().unwrap(), snapshot::Writer::new(None));
+    cut.write(&mut writer, primitives::Seq::ZERO, chain.genesis().header().id(), 0).unwrap();
+    writer.finish().unwrap().root()
+}
+
 #[test]
 fn a_cut_is_made_only_of_a_sealed_block_and_later_seals_leave_it_alone() {
-    let root = |chain: &mut Chain| {
-        let (cut, mut writer) = (chain.take_cut().unwrap(), snapshot::Writer::new(None));
-        cut.write(&mut writer, primitives::Seq::ZERO, chain.genesis().header().id(), 0).unwrap();
-        writer.finish().unwrap().root()
-    };
     let [(net, mut early), (_, mut late)] = [closed(), closed()];
     assert!(early.take_cut().is_none());
-    early.settle(early.id_at(Height(20)).unwrap()).unwrap();
+    early.add_seal(net.seal(&early, early.id_at(Height(20)).unwrap())).unwrap();
 
     late.submit(net.withdrawal(0, 0, primitives::Sats(50_000))).unwrap();
     net.grow(&mut late, [0]);
     late.add_seal(net.seal(&late, late.tip())).unwrap();
     assert_eq!(late.sealed_account(chain::testing::account(0).key()).nonce, 1);
     assert_eq!(root(&mut early), root(&mut late));
+}
+
+#[test]
+fn a_cut_of_a_settled_block_waits_for_a_seal_and_has_a_seating_that_came_meanwhile() {
+    let [(net, mut settled), (_, mut sealed)] = [closed(), closed()];
+    net.feed(&mut sealed, &net.grow(&mut settled, run(0, 20)));
+    settled.settle(settled.id_at(Height(40)).unwrap()).unwrap();
+    for height in [30, 41] {
+        assert!(settled.take_cut().is_none());
+        let seal = net.seal(&sealed, sealed.id_at(Height(height)).unwrap());
+        sealed.add_seal(seal.clone()).unwrap();
+        settled.add_seal(seal).unwrap();
+    }
+    assert_eq!(root(&mut settled), root(&mut sealed));
+}
+
+#[test]
+fn no_later_twin_takes_the_place_of_a_seating_that_is_in_a_signed_snapshot() {
+    let (net, mut chain) = closed();
+    net.grow(&mut chain, run(0, 20));
+    let [earlier, later] = [21, 22].map(|height| {
+        let seal = net.seal(&chain, chain.id_at(Height(height)).unwrap());
+        net.commit(
+            chain::Statement { number: primitives::SealNumber(height), ..seal.statement },
+            seal.attestations,
+        )
+    });
+    chain.add_seal(earlier.clone()).unwrap();
+    chain.add_seal(net.seal(&chain, chain.id_at(Height(41)).unwrap())).unwrap();
+    let snapshot = signed(&net, commitment(&chain, 40), 11, &[0, 1]);
+    carry(&net, &mut chain, &snapshot).unwrap();
+
+    assert!(chain.add_seal(later).is_err());
+    assert_eq!(chain.offices()[1].block, earlier.block());
 }

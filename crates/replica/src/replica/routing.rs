@@ -8,6 +8,7 @@ use crate::peers::{Peer, Usage};
 use crate::relay::{BlockRelay, OfferRelay, Route, UndoneRelay, lingering};
 use crate::signing::{Cosigning, Flooring, Rejoining, Vouching};
 use crate::sync::{self, LocalStatus};
+use crate::twins::Twins;
 use crate::wire::{Direct, Gossip, Status, is_unknown};
 use crate::{Action, Event, Misbehaviour, PeerId, Verdict, envelope};
 
@@ -136,7 +137,11 @@ impl Replica {
             Direct::WantFilled { block, places } => {
                 BlockRelay::send_again(cx, from, block, Some(places), now)
             }
-            Direct::Seal(seal) => _ = relay.seals.handle(cx, presence, tracker, route, seal, now)?,
+            Direct::Seal(seal) => {
+                self.snapshots.twins.hear(cx, from, &seal, now);
+                relay.seals.handle(cx, presence, tracker, route, seal, now)?;
+            }
+            Direct::Seatings(theirs) => Twins::answer(cx, from, &theirs, now),
             Direct::Requests(requests) => relay.requests.handle_rebroadcast(cx, from, requests, now)?,
             Direct::Inventory(message) => lingering::handle(cx, from, message, now),
             Direct::Sealing(message) => {

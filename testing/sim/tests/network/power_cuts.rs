@@ -22,11 +22,11 @@ fn network(federation: FederationSize) -> Trial {
     trial
 }
 
-fn await_end_of_doubt(cluster: &mut Cluster) {
+pub(crate) fn await_end_of_doubt(cluster: &mut Cluster) {
     run_until(cluster, |it| it.producers().all(|host| !it.replica(host).unwrap().signers().is_in_doubt()));
 }
 
-fn cut_the_power(cluster: &mut Cluster) {
+pub(crate) fn cut_the_power(cluster: &mut Cluster) {
     cluster.devices().for_each(|host| cluster.reboot(host));
 }
 
@@ -34,7 +34,7 @@ fn replace_every_device(cluster: &mut Cluster) {
     cluster.devices().for_each(|host| Loss::Machine.strike(cluster, host, &MemoryStore::default()));
 }
 
-fn start(cluster: &mut Cluster, hosts: impl IntoIterator<Item = HostId>) {
+pub(crate) fn start(cluster: &mut Cluster, hosts: impl IntoIterator<Item = HostId>) {
     hosts.into_iter().for_each(|host| cluster.start(host));
 }
 

@@ -39,7 +39,7 @@ fn newest(cluster: &Cluster) -> Option<Commitment> {
 }
 
 #[track_caller]
-fn work_until(trial: &mut Trial, done: impl Fn(&Cluster) -> bool) {
+pub(crate) fn work_until(trial: &mut Trial, done: impl Fn(&Cluster) -> bool) {
     let limit = trial.cluster.now() + seconds(120);
     while !done(&trial.cluster) {
         assert!(trial.cluster.now() < limit, "it never happened");
@@ -49,12 +49,12 @@ fn work_until(trial: &mut Trial, done: impl Fn(&Cluster) -> bool) {
 
 /// Works until a sealed block commits to a snapshot above `height`.
 #[track_caller]
-fn await_snapshot(trial: &mut Trial, height: Height) -> Commitment {
+pub(crate) fn await_snapshot(trial: &mut Trial, height: Height) -> Commitment {
     work_until(trial, |cluster| newest(cluster).is_some_and(|it| it.block.height > height));
     newest(&trial.cluster).unwrap()
 }
 
-fn await_next_snapshot(trial: &mut Trial) -> Commitment {
+pub(crate) fn await_next_snapshot(trial: &mut Trial) -> Commitment {
     await_snapshot(trial, chain(&trial.cluster, archive(&trial.cluster)).tip().height)
 }
 
@@ -86,7 +86,7 @@ fn start_all_signers_from(trial: &mut Trial, commitment: &Commitment) {
 }
 
 #[track_caller]
-fn assert_all_made(cluster: &Cluster, commitment: &Commitment) {
+pub(crate) fn assert_all_made(cluster: &Cluster, commitment: &Commitment) {
     for host in cluster.hosts() {
         assert!(snapshots::kept(chain(cluster, host).store()).contains(commitment), "{host}");
         assert_eq!(snapshots::disputed(chain(cluster, host)), None);
