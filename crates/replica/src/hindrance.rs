@@ -71,17 +71,22 @@ impl Hindrance {
         }
     }
 
-    pub(crate) fn of_peer(cx: &Context, peer: &Peer, now: Millis) -> Option<Self> {
+    /// The one that a peer has told of itself.
+    pub(crate) fn told_by(peer: &Peer) -> Option<Self> {
         let newest = peer.status.map(|it| it.timestamp);
         // A later status that came without it has taken it back.
         let told = peer.hindered.filter(|(at, _)| newest.is_none_or(|it| it.run == at.run && it.at <= at.at));
+        told.map(|(_, code)| Self::of_code(code))
+    }
+
+    pub(crate) fn of_peer(cx: &Context, peer: &Peer, now: Millis) -> Option<Self> {
         let has_missed_many = |(turns, since): (u32, Millis)| {
             turns >= MISSED_TURNS && now.since(since) >= MISSED_TURNS_COUNT_AFTER
         };
         if now.since(peer.last_received) >= SIGNER_SILENCE_TIMEOUT {
             Some(Self::Unheard)
-        } else if let Some((_, code)) = told {
-            Some(Self::of_code(code))
+        } else if let Some(told) = Self::told_by(peer) {
+            Some(told)
         } else if peer.sync_state() != SyncState::Ready || peer.derived() < Some(cx.chain.office().epoch()) {
             Some(Self::NotReady)
         } else {

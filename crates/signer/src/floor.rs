@@ -13,13 +13,14 @@ use primitives::{BasaltHeight, BlockId, Digest, Epoch, Millis, SealNumber, Signa
 
 use crate::hot_key::Certificate;
 use crate::sign_state::Decision;
+use crate::tips::has_lost;
 use crate::votes::Vote;
 
 /// The round of a recovery seal. Tendermint never enters it.
 pub const RECOVERY_ROUND: u32 = u32::MAX;
 
 /// A device counts as running for this long after its last answer.
-const ANSWER_MAX_AGE: Millis = Millis(2_000);
+pub const ANSWER_MAX_AGE: Millis = Millis(2_000);
 
 /// The statement that seals `floor` while the set that is in office here sits. Every device arrives at the same one by itself.
 ///
@@ -45,6 +46,11 @@ pub(crate) fn is_past(chain: &Chain, block: BlockId) -> bool {
     let is_highest = |it: Statement| (last.office, last.number) >= (it.office, it.number);
     last.block.height > block.height
         || (last.block == block && recovery_statement(chain, block).is_some_and(is_highest))
+}
+
+/// Whether a floor binds nobody any more, because seals have passed it or a rival is final.
+pub fn is_floor_over(chain: &Chain, floor: BlockId) -> bool {
+    is_past(chain, floor) || has_lost(chain, floor)
 }
 
 /// How a device that could take a floor stands.
@@ -82,6 +88,8 @@ impl Footing {
 /// What a device has asked the others about their floors, and what they have answered.
 #[derive(Default)]
 pub(crate) struct Floors {
+    /// The next floor that this device would take.
+    pub(crate) offer: Option<BlockId>,
     /// Oldest first. None is older than a lease.
     polls: VecDeque<Poll>,
     /// The last answer of each other seat, and when it came.
@@ -131,12 +139,8 @@ impl Floors {
         }
     }
 
-    pub(crate) fn has_heard(&self, seat: u8) -> bool {
-        self.answers.contains_key(&seat)
-    }
-
-    /// The last answers of the other devices that run.
-    pub(crate) fn others(&self) -> impl ExactSizeIterator<Item = &Footing> {
-        self.answers.values().map(|(_, footing)| footing)
+    /// The last answers of the other devices that run, by seat.
+    pub(crate) fn others(&self) -> impl ExactSizeIterator<Item = (u8, Footing)> {
+        self.answers.iter().map(|(&seat, &(_, footing))| (seat, footing))
     }
 }

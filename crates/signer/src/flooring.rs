@@ -1,18 +1,20 @@
 //! The requests by which devices take a [floor](crate::floor), and sign its recovery seal.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use chain::{Chain, Relation, Statement};
+use chain::{Chain, Statement};
 use primitives::{BlockId, Digest, Key, Millis};
 
-use crate::floor::{Floors, Footing, RECOVERY_ROUND, SignedFooting, is_past, recovery_statement};
+use crate::floor::{
+    Floors, Footing, RECOVERY_ROUND, SignedFooting, is_floor_over, is_past, recovery_statement,
+};
 use crate::hot_key::Term;
 use crate::meter::Purpose;
 use crate::permit::Act;
-use crate::recovery::{LEASE, State, Vouched};
+use crate::recovery::{LEASE, State};
 use crate::sign_state::next_decision;
 use crate::signer::Signer;
-use crate::tips::{extends, has_lost};
+use crate::tips::extends;
 use crate::votes::{Phase, Vote};
 
 impl State {
@@ -25,15 +27,18 @@ impl State {
             _ if chain.deep().height > chain.sealed().height => Some((last, now)),
             _ => None,
         };
-        let is_over = |floor| is_past(chain, floor) || has_lost(chain, floor);
-        self.given_up.take_if(|floor| is_over(*floor));
-        if self.record.floor.is_some_and(is_over) {
+        if self.record.floor.is_some_and(|floor| is_floor_over(chain, floor)) {
             self.drop_floor();
         }
     }
 
     pub(crate) fn seals_stopped_for(&self, now: Millis) -> Millis {
         self.stopped.map_or(Millis::ZERO, |(_, since)| now.since(since))
+    }
+
+    /// The block whose recovery seal it is ready to sign.
+    pub(crate) fn offered(&self) -> Option<BlockId> {
+        self.floors.offer.or(self.record.floor)
     }
 
     pub(crate) fn drop_floor(&mut self) {
@@ -44,12 +49,11 @@ impl State {
 impl Signer {
     /// This device's key, if it may take a floor, say that it has one, and sign for it.
     fn recovering_key(&self, chain: &Chain) -> Option<Key> {
-        let own = self.device_key(chain)?;
-        let is_permitted = !self.is_paused() && self.permits(chain, Act::Recover).is_ok();
-        is_permitted.then_some(own)
+        self.device_key(chain).filter(|_| self.permits(chain, Act::Recover).is_ok())
     }
 
-    fn footing(&self, chain: &Chain, challenge: Digest) -> Option<Footing> {
+    /// How this device stands, if it may help with a recovery seal.
+    pub fn footing(&self, chain: &Chain, challenge: Digest) -> Option<Footing> {
         let (own, state) = (self.recovering_key(chain)?, &self.lock().state);
         Some(Footing {
             challenge,
@@ -73,8 +77,18 @@ impl Signer {
         Some(challenge)
     }
 
-    /// This device's answer to that, if it could take a floor.
+    /// Offers `block` as its next floor, if it [may take it](Act::TakeFloor). The caller holds the attestations for its recovery seal, and
+    /// finds it deep. Returns what it now offers, which is otherwise the floor that it has.
+    pub fn offer_floor(&self, chain: &Chain, block: Option<BlockId>) -> Option<BlockId> {
+        let offer = block.filter(|&block| self.may_take_floor(chain, block));
+        let state = &mut self.lock().state;
+        state.floors.offer = offer;
+        state.offered()
+    }
+
+    /// This device's answer to that question. It gives none unless it [offers](Self::offer_floor) a block, since the others count on it.
     pub fn show_floor(&self, chain: &Chain, challenge: Digest) -> Option<SignedFooting> {
+        self.lock().state.offered()?;
         let (footing, (_, secret)) = (self.footing(chain, challenge)?, self.keys.device(chain.federation())?);
         let term = Term::new(chain.network(), secret.key(), footing.seal.0, footing.basalt);
         Some(self.with_hot_key(secret, term, |hot_key| SignedFooting {
@@ -110,45 +124,19 @@ impl Signer {
         self.lock().state.seals_stopped_for(now)
     }
 
-    /// Whether a quorum could take a floor, and none can vote. Nothing that is saved rests on this.
-    ///
-    /// A device with an older seal counts as a voter while the caller `expects_laggards` to catch up. So does a seat that is `at_work` and
-    /// has not answered, since its answer may be on its way, or it may run release 0.3.0. One liar could otherwise stop a sound quorum.
-    pub fn is_recovery_due(&self, chain: &Chain, at_work: &BTreeSet<u8>, expects_laggards: bool) -> bool {
-        let Some(own) = self.footing(chain, Digest([0; 32])) else { return false };
-        let (floors, quorum) = (&self.lock().state.floors, chain.federation().threshold());
-        let votes = |it: &&Footing| it.can_vote && (expects_laggards || it.seal >= own.seal);
-        let unheard = at_work.iter().filter(|&&seat| !floors.has_heard(seat)).count();
-        floors.others().len() + 1 >= quorum
-            && floors.others().chain([&own]).filter(votes).count() + unheard < quorum
-    }
-
-    /// Whether a quorum could take a floor, and one of them has. Nothing that is saved rests on this.
-    pub fn has_recovery_begun(&self, chain: &Chain) -> bool {
-        let State { floors, record, .. } = &self.lock().state;
-        floors.others().len() + 1 >= chain.federation().threshold()
-            && (record.floor.is_some() || floors.others().any(|it| it.floor.is_some()))
+    /// The last answers of the other devices that offer a floor, by seat.
+    pub fn footings(&self) -> BTreeMap<u8, Footing> {
+        self.lock().state.floors.others().collect()
     }
 
     /// Whether `block` could be this device's next floor.
     pub fn may_take_floor(&self, chain: &Chain, block: BlockId) -> bool {
-        let (is_able, state) = (self.recovering_key(chain).is_some(), &self.lock().state);
-        let extends_vouched = match state.vouched {
-            Vouched::For { block: vouched, .. } => extends(chain, block, vouched),
-            Vouched::No | Vouched::Passed => true,
-        };
-        // A device that has yet to become warm has no other way on.
-        let is_given_up = !state.is_asking()
-            && state.given_up.is_some_and(|it| chain.relation(block, it) == Relation::Compatible);
-        is_able
-            && !is_given_up
-            && extends_vouched
-            && block.height > chain.sealed().height
-            && state.record.floor != Some(block)
-            && state.extends_record(chain, block)
+        self.device_key(chain).is_some()
+            && self.floor() != Some(block)
+            && self.permits(chain, Act::TakeFloor(block)).is_ok()
     }
 
-    /// Takes `block` as its floor, if it [may](Self::may_take_floor). The caller holds the attestations for its recovery seal, and finds it deep.
+    /// Takes `block` as its floor, if it [may](Self::may_take_floor).
     pub fn take_floor(&self, chain: &Chain, block: BlockId) {
         if self.may_take_floor(chain, block) {
             tracing::warn!("too few devices can vote, so this one takes {block} as its floor");
@@ -180,11 +168,8 @@ impl Signer {
     }
 
     /// Gives up the floor, for when its recovery seal cannot be made. **Saved withdrawals can be lost if it has been.**
-    ///
-    /// A warm device then takes no other on that fork, since it would otherwise have one again before the next operator had acted.
     pub fn drop_floor(&self) {
-        if let Some(floor) = self.floor() {
-            self.lock().state.given_up = Some(floor);
+        if self.floor().is_some() {
             self.bind(State::drop_floor);
         }
     }

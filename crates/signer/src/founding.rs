@@ -3,9 +3,9 @@
 
 use chain::Chain;
 
-use crate::recovery::Recovery;
 use crate::sign_state::SignState;
 use crate::signer::Signer;
+use crate::stage::{Past, Stage};
 use crate::votes::Vote;
 
 impl Signer {
@@ -15,14 +15,14 @@ impl Signer {
             return;
         }
         self.bind(|state| {
-            if state.was_unused
+            if state.past == Past::Blank
                 && state.record.votes.as_ref().is_none_or(|votes| lacks(votes, vote))
                 && vote.verify(chain.network(), chain.federation()).is_ok()
             {
                 tracing::warn!(
                     "this device has voted before, so its founding mark is from a snapshot of its memory"
                 );
-                (state.was_unused, state.had_a_false_mark, state.recovery) = (false, true, Recovery::Cold);
+                (state.past, state.stage) = (Past::Disproved, Stage::Cold);
                 state.record_mut().identity = None;
                 state.forget_members();
             }

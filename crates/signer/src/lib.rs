@@ -14,11 +14,13 @@
 //! | `tips`, `vouch` | What a member must not forget, and what it tells a cold device. |
 //! | `sign_state`, `pledges`, `marks`, `frontier`, `pause`, `record` | What a device must not forget. |
 //! | `storage` | The record's two copies, on the disk and in the anchor, and which of them counts. |
-//! | `testimony`, `rounds`, `canvass`, `floor`, `newest`, `recovery` | How a device that has no anchor comes to be trusted again. |
+//! | `testimony`, `rounds`, `canvass`, `floor`, `newest`, `stage`, `recovery` | How a device that has no anchor comes to be trusted again. |
 //! | `permit` | What a device may sign meanwhile. |
 //! | `signer` | The handle. |
 //! | `voting`, `spending`, `requests`, `vouching`, `vouched`, `flooring`, `rejoining`, `founding`, `sworn`, `origin`, `pausing`, `released` | The requests that it takes. |
+//! | `absence` | What a device that waits tells its operator. |
 
+mod absence;
 mod canvass;
 mod floor;
 mod flooring;
@@ -44,6 +46,7 @@ mod rounds;
 mod sign_state;
 mod signer;
 mod spending;
+mod stage;
 mod storage;
 mod sworn;
 mod testimony;
@@ -58,8 +61,9 @@ mod vouching;
 mod word;
 mod work;
 
+pub use absence::{Absence, CONFIRM_COMMAND, OVERRIDE_COMMAND, Obstacle, Remedy};
 pub use canvass::Shortfall;
-pub use floor::{Footing, RECOVERY_ROUND, SignedFooting, recovery_statement};
+pub use floor::{ANSWER_MAX_AGE, Footing, RECOVERY_ROUND, SignedFooting, is_floor_over, recovery_statement};
 pub use frontier::Frontier;
 pub use hot_key::{Certificate, Start};
 pub use marks::Marks;
@@ -70,10 +74,8 @@ pub use origin::Origin;
 pub use pause::{BelievedTime, Expiry};
 pub use permit::{Act, Wait};
 pub use record::MAX_RECORD_BYTES;
-pub use recovery::{Basalt, LEASE};
-pub use rejoining::{
-    Absence, CONFIRM_COMMAND, Lost, OVERRIDE_COMMAND, Obstacle, Standing, Unaccounted, Unconfirmable,
-};
+pub use recovery::{Basalt, LEASE, meets_every_roll_call};
+pub use rejoining::{Lost, Standing, Unaccounted, Unconfirmable};
 pub use requests::presence_digest;
 pub use rounds::Awaited;
 pub use sign_state::{Decision, SignState};

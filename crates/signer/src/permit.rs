@@ -6,7 +6,10 @@ use chain::Chain;
 use primitives::{BlockId, Key, SealNumber};
 
 use crate::marks::Marks;
-use crate::recovery::{Recovery, State, Vouched, meets_every_seal};
+use crate::recovery::{State, meets_every_seal};
+use crate::stage::Stage;
+use crate::tips::extends;
+use crate::word::Assurance;
 
 /// What a signer may be asked to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,7 +20,9 @@ pub enum Act {
     GiveWord,
     /// Propose or vote for a statement in this round of this seal.
     Vote(SealNumber, u32),
-    /// Take a floor, and sign its recovery seal.
+    /// Offer this block as a floor, and take it.
+    TakeFloor(BlockId),
+    /// Ask and answer about floors, and sign the recovery seal of its own.
     Recover,
     /// Sign this payout, which relies on an unsealed block.
     Pledge(Txid),
@@ -66,6 +71,12 @@ pub enum Wait {
         "has taken {0} as its floor, and only votes nil until a quorum has sealed that block or a later one"
     )]
     Floor(BlockId),
+    /// The block is no higher than its last final one, or does not extend all that the device must keep.
+    #[error("takes no floor that could undo a block which may be final")]
+    Undoes,
+    /// Its operator has paused it.
+    #[error("is paused")]
+    Paused,
     /// It may have voted in this round, or given a word that still counts, before it lost its record.
     #[error("votes nil until the rounds and roll calls that it may have taken part in have ended")]
     Rounds,
@@ -86,18 +97,18 @@ impl State {
         {
             return Err(Wait::BelowMarks(marks));
         }
-        match (self.recovery, act) {
+        match (self.stage, act) {
             _ if !self.is_warm() && self.is_key_in_use(own) => Err(Wait::KeyInUse),
             (_, Act::GiveWord | Act::Vote(..)) if let Some(floor) = self.record.floor => {
                 Err(Wait::Floor(floor))
             }
-            (Recovery::Cold, _) if self.vouched == Vouched::No => Err(self.why_cold(chain, own)),
+            (Stage::Unused | Stage::Cold, _) => Err(self.why_cold(chain, own)),
             // The record holds all that a word rests on, and a node that has Basalt counts none from a lower height than its own.
-            (Recovery::Warm, Act::GiveWord) if self.basalt.is_all_that_it_lacks => Ok(()),
+            (Stage::Warm { .. }, Act::GiveWord) if self.basalt.is_all_that_it_lacks => Ok(()),
             _ if !self.has_caught_up => Err(Wait::CatchingUp),
-            (_, Act::TakePart) | (Recovery::Warm, Act::GiveWord) => Ok(()),
-            (Recovery::Informed { .. }, Act::Pledge(txid))
-                if self.is_pledged_by_witnesses(chain, own, txid) =>
+            (_, Act::TakePart) | (Stage::Warm { .. }, Act::GiveWord) => Ok(()),
+            (_, Act::Pledge(txid))
+                if self.stage.is_informed() && self.is_pledged_by_witnesses(chain, own, txid) =>
             {
                 Ok(())
             }
@@ -105,19 +116,44 @@ impl State {
                 require(!self.awaits_its_handover(chain, own), Wait::Handover)
             }
             // A device that is warm without a frontier may lack a lock.
-            (_, Act::Recover) if !self.is_asking() || self.vouched != Vouched::No => {
-                require(!self.awaits_its_handover(chain, own), Wait::Handover)
+            (_, Act::Recover | Act::TakeFloor(_))
+                if !self.is_asking() || self.stage.bound().is_some() || self.stage == Stage::Passed =>
+            {
+                require(self.timer.expiry(&self.record.pauses).is_none(), Wait::Paused)?;
+                require(!self.awaits_its_handover(chain, own), Wait::Handover)?;
+                require(
+                    !matches!(act, Act::TakeFloor(block) if !self.undoes_nothing(chain, block)),
+                    Wait::Undoes,
+                )
             }
-            (Recovery::Cold | Recovery::Informed { .. }, _) => Err(self.why_cold(chain, own)),
-            (Recovery::Warm, Act::Pledge(_)) => {
+            (Stage::Informed | Stage::Vouched { .. } | Stage::Passed, _) => Err(self.why_cold(chain, own)),
+            (Stage::Warm { .. }, Act::Pledge(_)) => {
                 require(self.agreed_height >= chain.office().signers.deadline(), Wait::Deadline)
             }
-            (Recovery::Warm, Act::Vote(..) | Act::Recover) => Err(Wait::Rounds),
+            (Stage::Warm { .. }, Act::Vote(..) | Act::Recover | Act::TakeFloor(_)) => Err(Wait::Rounds),
         }
     }
 
+    /// The most that its word in a roll call may count for.
+    pub(crate) fn assurance(&self, chain: &Chain, own: Key) -> Option<Assurance> {
+        if self.permits(chain, own, Act::GiveWord).is_ok() {
+            Some(Assurance::Full)
+        } else if self.permits(chain, own, Act::TakePart).is_ok() && self.unreached_marks(chain).is_none() {
+            Some(Assurance::Seals)
+        } else {
+            let is_of_use = self.basalt.height >= chain.office().signers.deadline();
+            (is_of_use && self.stage != Stage::Unused).then_some(Assurance::BasaltHeight)
+        }
+    }
+
+    fn undoes_nothing(&self, chain: &Chain, floor: BlockId) -> bool {
+        floor.height > chain.sealed().height
+            && self.stage.bound().is_none_or(|it| extends(chain, floor, it.block))
+            && self.extends_record(chain, floor)
+    }
+
     fn is_beyond_its_frontier(&self, number: SealNumber, round: u32) -> bool {
-        let frontier = self.record.frontier.filter(|_| self.is_warm() || self.vouched == Vouched::Passed);
+        let frontier = self.record.frontier.filter(|_| self.is_warm() || self.stage == Stage::Passed);
         let in_open_seal = self
             .rounds
             .passed_in_open_seal
@@ -130,9 +166,9 @@ impl State {
         let (heard, needed) = (self.witnesses(chain, own).count(), self.witnesses_needed(chain));
         if self.is_founding(chain) {
             Wait::Founders
-        } else if let Vouched::For { block, .. } = self.vouched {
-            Wait::Seal(block)
-        } else if self.vouched == Vouched::Passed {
+        } else if let Some(bound) = self.stage.bound() {
+            Wait::Seal(bound.block)
+        } else if self.stage == Stage::Passed {
             Wait::OldWords
         } else if heard < needed {
             Wait::Witnesses { heard, needed }

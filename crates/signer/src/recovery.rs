@@ -4,15 +4,7 @@
 //! *eight* include a member of every roll call too. A *witness* is another device that is warm, and whose seal and Basalt height
 //! this one has reached.
 //!
-//! ```text
-//!                           eight witnesses and the end of its rounds, and after a deadline a final stamp;
-//!       five witnesses      or else a buried payout that relies on its stamp
-//! Cold ───────────────▶ Informed ───────────────▶ Warm
-//!   └───────────────────────┴──────────────────────▲
-//!       the founding mark, its operator's word, or a seal beyond what the members have vouched for
-//! ```
-//!
-//! The device asks the members at the same time, which [`crate::vouched`] describes.
+//! The device asks the members at the same time, which [`crate::vouched`] describes. [`crate::stage`] lists the states.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -32,6 +24,7 @@ use crate::pause::Timer;
 use crate::record::{Identity, Record};
 use crate::rounds::{Abstentions, Rounds};
 use crate::sign_state::Decision;
+use crate::stage::{Bound, Past, Stage};
 use crate::testimony::{Answer, Answers, Testimony};
 use crate::tips::{extends, has_lost};
 use crate::votes::Lock;
@@ -41,40 +34,6 @@ pub const LEASE: Millis = Millis(8_000);
 
 /// By then every roll call that holds a word from before this start has ended, even by a clock that is 1% slow.
 const OLD_WORDS_EXPIRE_AFTER: Millis = Millis(LEASE.0 + LEASE.0 / 100);
-
-/// How far a device can trust its record. Within one process it only moves down this list, unless it is overridden.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Recovery {
-    /// The record may lack anything, and the anchor holds none of it. Unless it is [`Vouched`] for, the device has cast no vote and signed no
-    /// payout since it started.
-    Cold,
-    /// It holds the seals and locks of five witnesses, and so every seal that was decided before it started, or a lock on it. It may
-    /// still lack a pledge, a mark, or the lock of a round that is open. The anchor holds none of it.
-    Informed {
-        /// The last stamp that it has signed.
-        stamp: Option<RequestId>,
-    },
-    /// The record holds every pledge that could still be called in, and marks as high as any that the device has stated. If it has a
-    /// frontier, it holds the device's lock and its votes beyond that. The anchor gets each change before a signature leaves.
-    Warm,
-}
-
-/// What the members, or the operator in their place, have told a device that has something left to learn. A restart forgets it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Vouched {
-    /// Nothing.
-    No,
-    /// Every block that could have been final at the start is `block` or an ancestor, or has lost. The device may sign payouts for sealed
-    /// blocks, and take a floor that extends it.
-    For {
-        /// The device holds it.
-        block: BlockId,
-        /// Whether the operator has named it, so that no word of the members replaces it.
-        is_named: bool,
-    },
-    /// It holds a seal that leaves nothing open at or below that block. It votes, and is warm once its old words have expired.
-    Passed,
-}
 
 /// What the node has read on Basalt.
 #[derive(Clone, Copy, Debug, Default)]
@@ -96,11 +55,14 @@ pub(crate) struct State {
     pub(crate) record: Record,
     /// Whether the record has changed since it was written.
     pub(crate) is_dirty: bool,
-    pub(crate) recovery: Recovery,
+    pub(crate) stage: Stage,
+    pub(crate) past: Past,
+    /// The last stamp that it has signed.
+    pub(crate) stamp: Option<RequestId>,
     /// Whether it has been at its marks, and level with its peers, at some time since it started.
     pub(crate) has_caught_up: bool,
     pub(crate) basalt: Basalt,
-    /// Since when it has been warm, below its mark on Basalt, and never above its present height.
+    /// Since when it has been below its mark on Basalt, and never above its present height.
     below_basalt_mark_since: Option<Millis>,
     /// An emergency quorum has stated this Basalt height, or greater ones, in one roll call.
     pub(crate) agreed_height: BasaltHeight,
@@ -111,24 +73,18 @@ pub(crate) struct State {
     pub(crate) reports_of_a_copy: BTreeMap<Key, Millis>,
     /// Whether those are too many to be all liars, or its own machine says so.
     pub(crate) is_reported_copied: bool,
-    /// Whether its key had a founding mark at the start.
-    pub(crate) was_unused: bool,
-    /// Whether a vote of its own has since shown that mark to be [false](crate::founding).
-    pub(crate) had_a_false_mark: bool,
     /// What the operator has named, until the chain holds it.
     pub(crate) named: Option<Newest>,
-    pub(crate) vouched: Vouched,
     pub(crate) canvass: Canvass,
     pub(crate) floors: Floors,
-    /// The floor that its operator has dropped, until that has been passed or has lost.
-    pub(crate) given_up: Option<BlockId>,
     /// The last seal, and since when a deep block has waited for the next.
     pub(crate) stopped: Option<(Decision, Millis)>,
-    /// Whether the time has reached [`old_words_expire_at`](Self::old_words_expire_at).
-    pub(crate) have_old_words_expired: bool,
+    /// The time of its last step.
+    pub(crate) now: Millis,
     /// Secret, and different at every start.
     pub(crate) entropy: [u8; 32],
-    started_at: Millis,
+    /// When it started, or last gave up its record.
+    began_at: Millis,
     /// The `start` of its hot keys' [certificates](crate::Certificate).
     pub(crate) start: Start,
     pub(crate) timer: Timer,
@@ -145,8 +101,8 @@ pub(crate) fn meets_every_seal(federation: &Federation) -> usize {
     federation.devices().len() - federation.threshold() + 1
 }
 
-/// Eight of 15.
-fn meets_every_roll_call(federation: &Federation) -> usize {
+/// Eight of 15. So many witnesses bring back any other device before a deadline.
+pub fn meets_every_roll_call(federation: &Federation) -> usize {
     federation.devices().len() - federation.emergency_threshold() + 1
 }
 
@@ -163,7 +119,9 @@ impl State {
             start: Start::new(history, record.writes),
             record,
             is_dirty: false,
-            recovery: if is_warm { Recovery::Warm } else { Recovery::Cold },
+            stage: if is_warm { Stage::Warm { bound: None } } else { Stage::Cold },
+            past: Past::Unknown,
+            stamp: None,
             has_caught_up: false,
             basalt: Basalt::default(),
             below_basalt_mark_since: None,
@@ -172,17 +130,13 @@ impl State {
             answers: Answers::default(),
             reports_of_a_copy: BTreeMap::new(),
             is_reported_copied: false,
-            was_unused: false,
-            had_a_false_mark: false,
             named: None,
-            vouched: Vouched::No,
             canvass: Canvass::default(),
             floors: Floors::default(),
-            given_up: None,
             stopped: None,
-            have_old_words_expired: false,
+            now,
             entropy,
-            started_at: now,
+            began_at: now,
             timer: Timer::default(),
             last_backed: None,
             rounds: Rounds::default(),
@@ -197,7 +151,15 @@ impl State {
     }
 
     pub(crate) fn is_warm(&self) -> bool {
-        self.recovery == Recovery::Warm
+        self.stage.is_warm()
+    }
+
+    /// Forgets how far it had come, as a reboot would. What it has signed since its start is then part of its unknown past.
+    pub(crate) fn go_cold(&mut self) {
+        if self.stage != Stage::Unused {
+            (self.stage, self.past, self.stamp, self.began_at) = (Stage::Cold, Past::Unknown, None, self.now);
+        }
+        self.canvass.begin_afresh();
     }
 
     /// Whether it has anything left to learn from the other devices.
@@ -242,7 +204,7 @@ impl State {
 
     /// Notes what the node has read.
     pub(crate) fn follow_basalt(&mut self, basalt: Basalt, now: Millis) {
-        let is_below = self.is_warm() && self.record.marks.is_some_and(|it| basalt.height < it.basalt);
+        let is_below = self.record.marks.is_some_and(|it| basalt.height < it.basalt);
         // It states a deadline even below its mark, and a roll call may still count that word.
         if basalt.height < self.basalt.height {
             self.below_basalt_mark_since = None;
@@ -273,15 +235,22 @@ impl State {
 
     /// Takes every transition that is due, and returns the locks that the device must take on with it.
     pub(crate) fn advance(&mut self, chain: &Chain, own: Key) -> Vec<Arc<Lock>> {
-        let progress =
-            |it: &Self| (it.recovery, it.record.frontier, it.rounds.passed_in_open_seal, it.rounds.passed);
+        let progress = |it: &Self| {
+            (
+                it.stage.is_informed(),
+                it.is_warm(),
+                it.record.frontier,
+                it.rounds.passed_in_open_seal,
+                it.rounds.passed,
+            )
+        };
         let before = progress(self);
         if let Some(block) = self.named.and_then(|newest| newest.block(chain)) {
             self.named = None;
             self.obey(block, chain, own);
         } else if self.is_warm() || !self.is_key_in_use(own) {
             self.follow_members(chain, own);
-            if self.is_asking() && self.vouched != Vouched::Passed {
+            if self.is_asking() && self.stage != Stage::Passed {
                 self.follow_witnesses(chain, own);
             }
         } else {
@@ -300,8 +269,8 @@ impl State {
                 "the other devices have made a rival of {block} final, so this one rejoins them instead"
             );
         } else if block.height > chain.sealed().height {
-            if !matches!(self.vouched, Vouched::For { block: higher, .. } if extends(chain, higher, block)) {
-                self.vouched = Vouched::For { block, is_named: true };
+            if !self.stage.bound().is_some_and(|higher| extends(chain, higher.block, block)) {
+                self.stage = self.stage.vouched(Bound { block, is_named: true });
             }
         } else {
             if self.record.frontier.is_none() {
@@ -335,11 +304,8 @@ impl State {
         if self.is_founding(chain) && self.heard(chain, own).count() + 1 >= federation.threshold() {
             return self.become_warm(own, "this is the network's first start");
         }
-        if self.recovery == Recovery::Cold
-            && !self.may_yet_found(chain)
-            && self.witnesses(chain, own).count() >= meets_every_seal(federation)
-        {
-            self.recovery = Recovery::Informed { stamp: None };
+        if !self.may_yet_found(chain) && self.witnesses(chain, own).count() >= meets_every_seal(federation) {
+            self.stage = self.stage.informed();
         }
         // A device pledges only once eight have stated the deadline. One of eight witnesses would then show it, so this one has no pledge.
         // Nor has it once its stamp is final, since every older block is then final or has lost.
@@ -384,12 +350,12 @@ impl State {
 
     /// Once informed or vouched for it would sign the first payout, and that ends the founding for itself and for all who are as late.
     pub(crate) fn may_yet_found(&self, chain: &Chain) -> bool {
-        self.was_unused && chain.last_seal().is_none() && !self.is_past_a_deadline(chain)
+        self.stage == Stage::Unused && chain.last_seal().is_none() && !self.is_past_a_deadline(chain)
     }
 
     /// Whether its key is unused, and neither chain shows that any device has signed.
     pub(crate) fn is_founding(&self, chain: &Chain) -> bool {
-        self.was_unused && chain.last_seal().is_none() && self.basalt.is_untouched
+        self.stage == Stage::Unused && chain.last_seal().is_none() && self.basalt.is_untouched
     }
 
     pub(crate) fn become_warm(&mut self, device: Key, because: &str) {
@@ -397,7 +363,7 @@ impl State {
             let random = next_history(self.entropy, &self.record);
             self.record_mut().identity = Some(Identity { device, random });
             self.start = Start::new(random, self.record.writes);
-            self.recovery = Recovery::Warm;
+            self.stage = Stage::Warm { bound: self.stage.bound() };
             tracing::info!("this device is warm, because {because}");
         }
     }
@@ -420,7 +386,7 @@ impl State {
     fn witnesses_for_warmth(&self, federation: &Federation) -> usize {
         let needed = meets_every_roll_call(federation);
         let rest_of_a_quorum = meets_every_seal(federation).max(federation.threshold() - 1);
-        if self.was_unused { needed.min(rest_of_a_quorum) } else { needed }
+        if self.past == Past::Blank { needed.min(rest_of_a_quorum) } else { needed }
     }
 
     /// How many witnesses it needs in order to get on without its operator.
@@ -434,7 +400,7 @@ impl State {
 
     /// The block of the best chain that records this process's stamp. No clock, server or peer can make an older block look like it.
     pub(crate) fn stamped_block(&self, chain: &Chain) -> Option<BlockId> {
-        let Recovery::Informed { stamp } = self.recovery else { return None };
+        let stamp = self.stamp.filter(|_| self.stage.is_informed());
         let RequestStatus::Recorded { block, .. } = chain.request_status(stamp?)? else { return None };
         Some(block)
     }
@@ -475,7 +441,7 @@ impl State {
 
     /// When no roll call can count a word that this key gave before the start. An unused key has given none.
     pub(crate) fn old_words_expire_at(&self) -> Millis {
-        self.started_at + if self.was_unused { Millis::ZERO } else { OLD_WORDS_EXPIRE_AFTER }
+        self.began_at + if self.past == Past::Blank { Millis::ZERO } else { OLD_WORDS_EXPIRE_AFTER }
     }
 
     /// The witnesses that were asked after that.

@@ -6,7 +6,6 @@ use store::{Store, StoreError, Table};
 
 use crate::pledges::Pledges;
 use crate::record::{Identity, Record};
-use crate::recovery::Recovery;
 use crate::sign_state::SignState;
 use crate::signer::Signer;
 
@@ -39,7 +38,7 @@ impl Signer {
             return Ok(());
         }
         self.bind(|state| {
-            state.recovery = Recovery::Cold;
+            state.go_cold();
             let position =
                 |votes: &SignState| (votes.decision(), votes.votes().map(|it| (it.round, it.phase)).max());
             // A backup of the store alone has come back, and the record has gone on from it since.

@@ -10,8 +10,6 @@ use snapshot::Commitment;
 
 use crate::hot_key::{Certificate, HotKey, Term};
 use crate::meter::Purpose;
-use crate::permit::Act;
-use crate::recovery::Recovery;
 use crate::signer::Signer;
 use crate::word::{Assurance, Word};
 
@@ -105,25 +103,16 @@ impl Signer {
         most: Assurance,
     ) -> Option<Word> {
         let (device, secret) = self.keys.device(chain.federation())?;
-        let (assurance, basalt) = self.bind(|state| {
-            let permits = |act| state.permits(chain, secret.key(), act).is_ok();
-            let assurance = if permits(Act::GiveWord) {
-                Assurance::Full
-            } else if permits(Act::TakePart)
-                && state.unreached_marks(chain).is_none()
-                && state.recovery != Recovery::Cold
-                && state.record.floor.is_none()
-            {
-                Assurance::Seals
-            } else {
-                let is_of_use = state.basalt.height >= chain.office().signers.deadline();
-                (is_of_use && !state.was_unused).then_some(Assurance::BasaltHeight)?
-            };
+        let (assurance, basalt, open) = self.bind(|state| {
+            let assurance = state.assurance(chain, secret.key())?;
             state.raise_marks(chain);
-            Some((assurance.min(most), state.basalt.height))
+            // A block up to its floor or its bound may have a seal that it lacks.
+            let open = state.record.floor.max(state.stage.bound().map(|it| it.block));
+            Some((assurance.min(most), state.basalt.height, open.filter(|_| assurance == Assurance::Seals)))
         })?;
         let sealed = chain.sealed().height;
-        let reach = lock.map(|it| it.block).filter(|it| it.height > sealed).unwrap_or(chain.sealed());
+        let reach =
+            lock.map(|it| it.block).max(open).filter(|it| it.height > sealed).unwrap_or(chain.sealed());
         let seating = lock.filter(|it| it.changes_office());
         let term = Term::new(chain.network(), secret.key(), chain.office().epoch(), basalt);
         self.with_hot_key(secret, term, |hot_key| {

@@ -37,7 +37,9 @@ impl Signer {
         }
         if let Some(pledge) = pledge {
             // The floor's recovery seal may be out.
-            let is_with_floor = |floor| chain.relation(floor, pledge.block) == Relation::Compatible;
+            let is_with_floor = |floor| {
+                matches!(chain.relation(floor, pledge.block), Relation::Compatible | Relation::NotKept)
+            };
             require(self.floor().is_none_or(is_with_floor), Refusal::NotReady)?;
             let deadline = approved.spend().vault.signers().deadline();
             require(self.lock().change_tips(|attested| attested.reach(deadline)), Refusal::NotReady)?;

@@ -1,11 +1,7 @@
 //! How the members' word takes the place of a cold device's witnesses.
 //!
-//! ```text
-//!     two thirds of the weight vouch for B        a seal above B, or B's recovery seal          its old words expire
-//! No ─────────────────────────────────────▶ For ─────────────────────────────────────▶ Passed ─────────────────────▶ the device is warm
-//!  ▲            or its operator names B      │
-//!  └─────────────────────────────────────────┘ a rival of B is final
-//! ```
+//! Two thirds of the weight vouch for a block, or the operator names one. The device may vote once it holds a seal beyond that block, and
+//! asks again if a rival becomes final instead.
 
 use std::collections::BTreeSet;
 
@@ -16,8 +12,9 @@ use primitives::{BlockId, Digest, Key};
 use crate::canvass::Shortfall;
 use crate::floor::is_past;
 use crate::frontier::Frontier;
-use crate::recovery::{State, Vouched};
+use crate::recovery::State;
 use crate::signer::Signer;
+use crate::stage::{Bound, Stage};
 use crate::tips::{extends, has_lost};
 use crate::vouch::{Objection, Vouch, is_before_every_deadline};
 
@@ -38,19 +35,21 @@ impl State {
         let open = record.votes.iter().filter(|it| it.decision() > self.position(chain).seal);
         let locked = open.filter_map(|votes| Some(votes.lock.as_ref()?.candidate.statement.block));
         let mut unsealed = locked.chain(record.pledges.blocks()).chain(record.floor);
-        let mut sealed = record.marks.map(|it| it.sealed).into_iter().chain([chain.sealed()]);
-        sealed.all(|base| extends(chain, block, base))
-            && unsealed.all(|base| has_lost(chain, base) || extends(chain, block, base))
+        // A node that has joined or pruned lacks old headers. A block that it cannot place among its final ones is no rival.
+        let builds_on = |base: BlockId| base.height <= chain.sealed().height || extends(chain, block, base);
+        extends(chain, block, chain.sealed())
+            && record.marks.is_none_or(|it| !has_lost(chain, it.sealed) && builds_on(it.sealed))
+            && unsealed.all(|base| has_lost(chain, base) || builds_on(base))
     }
 
     fn has_use_for_members(&self, chain: &Chain) -> bool {
         self.is_asking()
             && !self.may_yet_found(chain)
-            && match self.vouched {
-                Vouched::No => true,
-                Vouched::For { block, is_named } => !is_named && matches!(chain.on_best_chain(block), Absent),
-                Vouched::Passed => false,
-            }
+            && self.stage != Stage::Passed
+            && self
+                .stage
+                .bound()
+                .is_none_or(|it| !it.is_named && matches!(chain.on_best_chain(it.block), Absent))
     }
 
     /// Takes the transitions that the members' answers and the seals allow.
@@ -65,20 +64,22 @@ impl State {
             drop(vouched);
             if let Some(block) = found {
                 tracing::info!("the members vouch that nothing beside or above {block} can be final");
-                self.vouched = Vouched::For { block, is_named: false };
+                self.stage = self.stage.vouched(Bound { block, is_named: false });
             }
         }
-        if let Vouched::For { block, .. } = self.vouched {
+        let mut has_passed = self.stage == Stage::Passed;
+        if let Some(Bound { block, .. }) = self.stage.bound() {
             if has_lost(chain, block) {
-                self.vouched = Vouched::No;
+                self.stage = self.stage.unvouched();
             } else if is_past(chain, block) {
                 // Every vote that it may have forgotten was for a seal that nobody can make any more.
                 let record = self.record_mut();
                 (record.frontier, record.rounds_ahead) = (Some(Frontier::START), 0);
-                self.vouched = Vouched::Passed;
+                self.stage = if self.is_warm() { self.stage.unvouched() } else { Stage::Passed };
+                has_passed = true;
             }
         }
-        if self.vouched == Vouched::Passed && (self.is_warm() || self.have_old_words_expired) {
+        if has_passed && (self.is_warm() || self.now >= self.old_words_expire_at()) {
             if self.is_past_a_deadline(chain) {
                 self.note_emergency(chain);
             }
@@ -89,7 +90,7 @@ impl State {
     /// Forgets what the members have said, since the key may have signed more meanwhile.
     pub(crate) fn forget_members(&mut self) {
         self.canvass.begin_afresh();
-        self.vouched = Vouched::No;
+        self.stage = self.stage.unvouched();
     }
 }
 
@@ -116,8 +117,7 @@ impl Signer {
 
     /// The block beside and above which nothing was final at the start, by the word of the members or of the operator.
     pub fn vouched_block(&self) -> Option<BlockId> {
-        let Vouched::For { block, .. } = self.lock().state.vouched else { return None };
-        Some(block)
+        self.lock().state.stage.bound().map(|it| it.block)
     }
 
     /// What keeps the members from vouching, if this device waits for that.

@@ -7,6 +7,7 @@ use primitives::{BlockId, Digest, Key, SecretKey};
 use crate::meter::Purpose;
 use crate::recovery::Basalt;
 use crate::signer::{Shared, Signer};
+use crate::stage::Past;
 use crate::tips::{Attested, Doubt, extends};
 use crate::vouch::{Objection, Vouch, is_before_every_deadline, sets_to_ask};
 
@@ -29,7 +30,7 @@ impl Shared {
     ///
     /// A member that has run release 0.3.0 may still have its mark, so it counts only before the first seal.
     pub(crate) fn note_attestation(&mut self, chain: &Chain, block: BlockId) -> bool {
-        let is_founder = self.state.was_unused && chain.last_seal().is_none();
+        let is_founder = self.state.past == Past::Blank && chain.last_seal().is_none();
         self.change_tips(|attested| {
             if is_founder && !attested.has_attested {
                 attested.doubt = None;

@@ -20,7 +20,7 @@ pub struct Word {
     pub seal: SealNumber,
     /// The height of its newest final block. In an emergency it is above the last seal's.
     pub sealed: Height,
-    /// That, or the height of the block that it has precommitted.
+    /// That, or the height of the block that it has precommitted, or may have.
     pub height: Height,
     /// The hash of the block at `height`.
     pub block: BlockHash,
@@ -59,7 +59,8 @@ impl Words {
 pub enum Assurance {
     /// Only towards the devices' agreement that a deadline has passed.
     BasaltHeight,
-    /// The device holds every seal, but may lack a lock or a settlement. That is enough for the figures of a recovery.
+    /// The device holds every seal, apart from any of its `block` or an ancestor. It may lack a lock or a settlement. That is enough for the
+    /// figures of a recovery.
     Seals,
     /// Towards any answer.
     Full,

@@ -26,6 +26,7 @@ pub fn is_about_vouching(message: &[u8]) -> bool {
             | Direct::NoVouch(_)
             | Direct::AskFloors(_)
             | Direct::Floor(_)
+            | Direct::OfferFloor(_)
             | Direct::RecoveryVote { .. })
     )
 }

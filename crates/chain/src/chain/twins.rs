@@ -58,7 +58,7 @@ impl Chain {
         self.twin_office(&seal.statement).is_some()
             && self.is_below_the_last_seal(&seal.statement)
             && self.is_final(&seal.statement)
-            && self.check_old_seating(seal, self.header(seal.block()).as_ref()).is_ok()
+            && self.check_seating_of_a_final_block(seal).is_ok()
     }
 
     /// Takes an [old twin](Self::is_old_twin) that the caller has found in a signed snapshot. It changes neither who is in office nor what is final.

@@ -179,7 +179,8 @@ impl Replica {
             }
             Direct::Vouch(vouch) => Vouching::hear(cx, from, &vouch, now),
             Direct::NoVouch(code) => Vouching::hear_objection(cx, from, code),
-            Direct::AskFloors(challenge) => Flooring::answer(cx, tracker, from, challenge, now),
+            Direct::AskFloors(challenge) => self.flooring.answer(cx, tracker, from, challenge, now),
+            Direct::OfferFloor(block) => self.flooring.hear_offer(cx, from, block, now),
             Direct::Floor(answer) => Flooring::hear(cx, from, &answer, now),
             Direct::RecoveryVote { floor, signature } => {
                 self.flooring.hear_vote(cx, from, floor, signature, now)

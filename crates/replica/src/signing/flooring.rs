@@ -1,21 +1,20 @@
-//! Noticing that too few devices can vote, carrying the messages by which they agree on a floor, and assembling its recovery seal.
+//! Carrying the messages by which devices agree on a floor, and assembling its recovery seal.
 //!
-//! The [`signer`] decides which floor may be taken, and when it may be signed.
+//! The [`signer`] decides which floor may be taken, and when it may be signed. The [`Muster`] decides whether that is worth it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use chain::{Seal, Statement, precommit_digest};
 use primitives::{BlockId, Digest, Millis, Now, Signature};
 use seal::Voter;
 use signer::{RECOVERY_ROUND, SignedFooting, recovery_statement};
 
+use super::muster::{Muster, Roll};
 use super::sealing::Sealing;
 use crate::PeerId;
 use crate::context::Context;
-use crate::hindrance::Hindrance;
-use crate::peers::Peer;
 use crate::sync::SyncTracker;
-use crate::timeouts::{FLOOR_INTERVAL, FLOORS_JOINED_AFTER, LAGGARDS_EXPECTED_FOR, SEALS_STOPPED_AFTER};
+use crate::timeouts::{FLOOR_INTERVAL, SEALS_STOPPED_AFTER};
 use crate::wire::Direct;
 
 /// A device's votes for this many of its last floors are kept, since blocks can come faster than votes.
@@ -25,18 +24,37 @@ const VOTES_PER_SEAT: usize = 4;
 #[derive(Default)]
 pub(crate) struct Flooring {
     ask_at: Millis,
+    muster: Muster,
+    /// What this device offered at its last step.
+    offered: Option<BlockId>,
     /// Verified, by seat, newest first.
     votes: BTreeMap<u8, VecDeque<(Statement, Signature)>>,
 }
 
 impl Flooring {
-    pub(crate) fn answer(cx: &mut Context, tracker: &SyncTracker, from: PeerId, challenge: Digest, now: Now) {
+    pub(crate) fn answer(
+        &self,
+        cx: &mut Context,
+        tracker: &SyncTracker,
+        from: PeerId,
+        challenge: Digest,
+        now: Now,
+    ) {
         if cx.device_key_of(from).is_some()
             && tracker.is_ready(cx)
+            && let Some(offered) = self.offered
             && let Some(answer) = cx.keys.signer.show_floor(&cx.chain, challenge)
         {
             cx.peers.charge(from, 1, now);
+            cx.outbox.send([from], &Direct::OfferFloor(offered));
             cx.outbox.send([from], &Direct::Floor(answer.into()));
+        }
+    }
+
+    pub(crate) fn hear_offer(&mut self, cx: &Context, from: PeerId, block: BlockId, now: Now) {
+        let seat = cx.peers.get(&from).and_then(|peer| peer.device);
+        if let Some(seat) = seat.filter(|&seat| cx.keys.device().is_some_and(|own| own != seat)) {
+            self.muster.hear_offer(seat, block, now.steady);
         }
     }
 
@@ -91,22 +109,23 @@ impl Flooring {
     ) -> Option<Seal> {
         let voter = sealing.voter()?;
         self.forget_stale_votes(cx);
-        if !tracker.is_ready(cx) {
-            return None;
-        }
         let signer = cx.keys.signer.clone();
-        let stopped_for = signer.seals_stopped_for(now.steady);
-        let (has_stopped, expects_laggards) =
-            (stopped_for >= SEALS_STOPPED_AFTER, stopped_for < LAGGARDS_EXPECTED_FOR);
-        let lacks_voters = has_stopped
-            && signer.is_recovery_due(&cx.chain, &at_work(cx, expects_laggards, now), expects_laggards);
-        if lacks_voters || (stopped_for >= FLOORS_JOINED_AFTER && signer.has_recovery_begun(&cx.chain)) {
-            self.raise_floor(cx, voter, now);
+        let is_wanted = signer.seals_stopped_for(now.steady) >= SEALS_STOPPED_AFTER
+            || signer.floor().is_some()
+            || signer.vouched_block().is_some();
+        if !tracker.is_ready(cx) || !is_wanted {
+            self.offered = signer.offer_floor(&cx.chain, None);
+            self.muster.rest();
+            return tracker.is_ready(cx).then(|| self.assemble(cx, voter)).flatten();
         }
+        self.raise_floor(cx, voter, now);
         let is_due = now.steady >= self.ask_at;
-        if is_due && (has_stopped || signer.floor().is_some() || signer.vouched_block().is_some()) {
+        if is_due {
             self.ask_at = now.steady + FLOOR_INTERVAL;
             if let Some(challenge) = signer.ask_floors(&cx.chain, now.steady) {
+                self.offered
+                    .iter()
+                    .for_each(|&it| cx.outbox.send(cx.peers.devices(), &Direct::OfferFloor(it)));
                 cx.outbox.send(cx.peers.devices(), &Direct::AskFloors(challenge));
             }
         }
@@ -131,6 +150,7 @@ impl Flooring {
         });
     }
 
+    /// Offers the best floor that it may take, and takes the best that a quorum offers once that is due.
     fn raise_floor(&mut self, cx: &Context, voter: &Voter, now: Now) {
         let Context { chain, custody, keys, .. } = cx;
         let world = seal::World {
@@ -146,11 +166,26 @@ impl Flooring {
             let elected = chain.newest_election(block).filter(|it| it.epoch() > chain.office().epoch());
             elected.is_none_or(|set| crate::readiness::may_seat(cx, set))
         };
-        if let Some(floor) =
-            voter.best_floor(&world, |it| keys.signer.may_take_floor(chain, it) && may_seat(it))
-        {
-            keys.signer.take_floor(chain, floor);
-            // The others take the same floor at about the same time.
+        let (signer, roll) = (&keys.signer, Roll::of(cx, now.steady));
+        self.muster.follow(chain, signer.floor(), &roll, now.steady);
+        // A device that has yet to become warm has no other way on.
+        let is_fit = |muster: &Muster, block| {
+            signer.may_take_floor(chain, block)
+                && may_seat(block)
+                && (signer.is_asking() || !muster.repeats_a_failure(chain, block))
+        };
+        let before = self.offered;
+        self.offered = signer.offer_floor(chain, voter.best_floor(&world, |it| is_fit(&self.muster, it)));
+        let own = keys.device().zip(signer.footing(chain, Digest([0; 32])));
+        let Some(((seat, own), offered)) = own.zip(self.offered) else { return self.muster.rest() };
+        self.muster.hear_offer(seat, offered, now.steady);
+        if !self.muster.is_due(chain, &own, &roll, now.steady) {
+            return;
+        }
+        let is_agreed = |it| self.muster.is_offered(chain, seat, &roll, it) && is_fit(&self.muster, it);
+        let floor = voter.best_floor(&world, is_agreed).inspect(|&floor| signer.take_floor(chain, floor));
+        // The others offer and take the same floor at about the same time.
+        if floor.is_some() || before != self.offered {
             self.ask_at = now.steady;
         }
     }
@@ -172,12 +207,4 @@ impl Flooring {
             },
         )
     }
-}
-
-/// The seats of the other devices that show no reason why they could not vote.
-fn at_work(cx: &Context, expects_laggards: bool, now: Now) -> BTreeSet<u8> {
-    let is_level = |peer: &Peer| expects_laggards || peer.seal >= cx.chain.last_seal_number();
-    let sound =
-        cx.peers.values().filter(|peer| is_level(peer) && Hindrance::of_peer(cx, peer, now.steady).is_none());
-    sound.filter_map(|peer| peer.device).filter(|&seat| Some(seat) != cx.keys.device()).collect()
 }

@@ -15,6 +15,8 @@ use signer::{Act, Newest, Unaccounted, Wait};
 use super::sealing::Sealing;
 use crate::SyncState;
 use crate::context::Context;
+use crate::hindrance::Hindrance;
+use crate::peers::Peer;
 use crate::timeouts::OVERRIDE_WAIT;
 
 /// An operator's override.
@@ -251,10 +253,10 @@ fn is_record_in_use(cx: &Context) -> bool {
     matches!(cx.keys.signer.permits(&cx.chain, Act::GiveWord), Ok(()) | Err(Wait::CatchingUp))
 }
 
-/// With five devices at work every name is soon out of date, and their answers stand in for it.
+/// With five devices at work every name is soon out of date, and their answers stand in for it. A cold device's do not, even if it is ready.
 fn are_enough_at_work(cx: &Context) -> bool {
-    let at_work =
-        cx.peers.values().filter(|peer| peer.sync_state() == SyncState::Ready).filter_map(|peer| peer.device);
+    let works = |peer: &&Peer| peer.sync_state() == SyncState::Ready && Hindrance::told_by(peer).is_none();
+    let at_work = cx.peers.values().filter(works).filter_map(|peer| peer.device);
     BTreeSet::from_iter(at_work).len() >= cx.devices_that_meet_every_seal()
 }
 

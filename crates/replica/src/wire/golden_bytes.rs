@@ -49,7 +49,7 @@ fn snapshot_signature(block: &Block) -> chain::SnapshotSignature {
     chain::SnapshotSignature { commitment, seat: vault::Seat::Member(17), signature: Signature([0x54; 64]) }
 }
 
-fn messages_of_a_recovery(net: &Network, block: BlockId) -> [Direct; 7] {
+fn messages_of_a_recovery(net: &Network, block: BlockId) -> [Direct; 8] {
     let (challenge, basalt, signature) = (Digest([0xc7; 32]), BasaltHeight(10), Signature([0x54; 64]));
     let footing = signer::Footing {
         challenge,
@@ -71,6 +71,7 @@ fn messages_of_a_recovery(net: &Network, block: BlockId) -> [Direct; 7] {
         Direct::Floor(SignedFooting { footing, certificate, signature }.into()),
         Direct::RecoveryVote { floor: block, signature },
         Direct::Seatings(vec![(Epoch(6), challenge)]),
+        Direct::OfferFloor(block),
     ]
 }
 

@@ -4,7 +4,7 @@ use api::{ConfirmDisk, ErrorCode, Rejoining, Vouch};
 use axum::Json;
 use axum::extract::State;
 use replica::{Order, Override, Replica};
-use signer::{Newest, Unaccounted, Unconfirmable};
+use signer::{Absence, Newest, Unaccounted, Unconfirmable};
 use tokio::time::Instant;
 
 use crate::error::{HttpError, Result};
@@ -24,8 +24,8 @@ fn describe(replica: &Replica) -> Rejoining {
         Override::None => String::new(),
         Override::Waiting { order, .. } => match signers.awaited_by_override() {
             Unaccounted { silent: seats, .. } if !seats.is_empty() => format!(
-                "; the override with {} waits for the devices in seats {seats:?}, which may hold a later block as final; start them, or if you \
-                 know that they hold none, name the block again with `--absent` and those seats",
+                "; the override with {} waits for the devices in seats {seats:?}, so start them; only if they cannot be started, name the \
+                 block again with `--absent` and those seats, which can lose saved withdrawals if one of them holds a later block as final",
                 order.newest
             ),
             Unaccounted { ahead: seats, .. } if !seats.is_empty() => format!(
@@ -34,8 +34,9 @@ fn describe(replica: &Replica) -> Rejoining {
                 order.newest
             ),
             _ if signers.does_override_await_members() => format!(
-                "; the override with {} waits for the members to vouch for it; if they cannot, and you have read the status of every node, \
-                 running or not, name the block again with `--without-members`",
+                "; the override with {} waits for the members to vouch for it, so start them and every other node, and have every disk \
+                 that is intact confirmed; only if that fails, name the block again with `--without-members`, which loses every saved \
+                 withdrawal above that block that only a stopped node holds, and halts the network for good when that node returns",
                 order.newest
             ),
             _ => format!("; the override waits for {} and for Basalt's mempool", order.newest),
@@ -55,9 +56,12 @@ fn describe(replica: &Replica) -> Rejoining {
         let reason = if in_doubt { Some(doubt.into()) } else { reason };
         return Rejoining { cold, in_doubt, reason, ..Rejoining::default() };
     };
+    // An order that is under way names the next step itself.
+    let is_ordered = matches!(signers.overriding(), Override::Waiting { .. } | Override::Confirming { .. });
+    let shown = Absence { needs_operator: absence.needs_operator && !is_ordered, ..absence.clone() };
     Rejoining {
         waits: true,
-        reason: Some(format!("this node {absence}{overriding}")),
+        reason: Some(format!("this node {shown}{overriding}")),
         cold,
         in_doubt: false,
         needs_operator: absence.needs_operator,

@@ -82,7 +82,7 @@ fn it_takes_two_thirds_of_the_weight_rounded_up_and_a_member_counts_once() {
 
     bench.hear_members(&[3], &question, BasaltHeight::ZERO);
     assert_eq!((bench.permits(Act::TakePart), bench.may_vote()), (Ok(()), Err(Wait::Seal(question.block))));
-    assert_eq!(bench.word(), None);
+    assert_eq!(bench.word(), Some(Assurance::Seals), "no answer to a client rests on that");
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn its_floor_is_or_extends_the_vouched_block() {
 }
 
 #[test]
-fn with_a_floor_a_warm_device_votes_nil_gives_no_word_and_is_no_witness_through_a_restart() {
+fn with_a_floor_a_warm_device_votes_nil_gives_no_full_word_and_is_no_witness_through_a_restart() {
     let mut bench = Bench::warm();
     let lock = bench.lock(0);
     let floor = bench.chain.deep();
@@ -176,7 +176,10 @@ fn with_a_floor_a_warm_device_votes_nil_gives_no_word_and_is_no_witness_through_
 
     let vote = bench.signer.vote(&bench.chain, 0, Choice::Prevote(lock.candidate.statement.id())).unwrap();
     assert_eq!((vote.phase, vote.statement), (Phase::Prevote, None));
-    assert_eq!((bench.word(), bench.signer.testify(&bench.chain).is_warm, version(&bench)), (None, false, 3));
+    assert_eq!(
+        (bench.word(), bench.signer.testify(&bench.chain).is_warm, version(&bench)),
+        (Some(Assurance::Seals), false, 3)
+    );
 
     bench.recover(floor);
     assert_eq!((bench.word(), version(&bench)), (Some(Assurance::Full), 2));
@@ -249,11 +252,32 @@ fn after_the_recovery_seal_it_votes_and_a_restart_leaves_it_cold_until_its_old_w
     let mut bench = rebooted();
     let block = bench.be_vouched_for();
     bench.recover(block);
-    assert_eq!((bench.may_vote(), bench.word()), (Ok(()), None));
+    assert_eq!((bench.may_vote(), bench.word()), (Ok(()), Some(Assurance::Seals)));
     assert!(bench.restart().is_cold && bench.may_vote().is_err());
 
     bench.hear_members(&[0, 1], &bench.ask_members(), BasaltHeight::ZERO);
     bench.outwait_old_words();
     assert_eq!(bench.word(), Some(Assurance::Full));
     assert!(!bench.restart().is_cold);
+}
+
+#[test]
+fn it_answers_about_floors_only_while_it_offers_a_block_that_it_may_take() {
+    let mut bench = rebooted();
+    let lower = bench.chain.deep();
+    bench.network.grow(&mut bench.chain, [0]);
+    let vouched = bench.be_vouched_for();
+    let answers_offering = |block| {
+        bench.signer.offer_floor(&bench.chain, block);
+        bench.signer.show_floor(&bench.chain, Digest([1; 32])).is_some()
+    };
+    assert_eq!([None, Some(lower), Some(vouched)].map(answers_offering), [false, false, true]);
+}
+
+#[test]
+fn a_word_for_the_figures_of_a_recovery_names_the_block_that_may_have_a_seal() {
+    let bench = rebooted();
+    let vouched = bench.be_vouched_for();
+    let word = bench.signer.word(&bench.chain, Digest([1; 32]), None, Assurance::Full).unwrap();
+    assert_eq!((word.assurance, word.height, word.block), (Assurance::Seals, vouched.height, vouched.hash));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use chain::testing::{Network, Setup, device, federation};
 use primitives::{BasaltHeight, Digest, Millis, SealNumber};
 use signer::{
-    Act, Assurance, Awaited, Choice, Frontier, LEASE, Phase, Signer, Testimony, Unconfirmable, Wait,
+    Act, Assurance, Awaited, Choice, Frontier, LEASE, Phase, Remedy, Signer, Testimony, Unconfirmable, Wait,
 };
 
 use crate::bench::{Bench, CHALLENGE, PAYOUT, pledge};
@@ -453,4 +453,46 @@ fn among_four_devices_only_an_unused_key_can_do_without_one_of_the_others() {
         }
         assert_eq!(bench.hear(1..=2, &bench.witness()).is_cold, !is_unused);
     }
+}
+
+#[test]
+fn a_founder_that_discards_its_record_waits_for_its_old_words_like_any_other_device() {
+    let mut bench = Bench::cold();
+    bench.signer.allow_founding();
+    assert!(!bench.hear(1..=10, &Testimony { is_warm: false, ..bench.witness() }).is_cold);
+    bench.seal();
+    bench.outwait_old_words();
+    assert_eq!(bench.word(), Some(Assurance::Full));
+
+    bench.signer.discard_record();
+    assert!(bench.hear(1..=8, &bench.witness()).is_cold);
+    bench.outwait_old_words();
+    assert!(!bench.hear(1..=8, &bench.witness()).is_cold);
+}
+
+#[test]
+fn each_status_names_one_command_and_only_the_last_resort_waives_a_safeguard() {
+    let remedy = |bench: &mut Bench| {
+        bench.now += Millis(100_000);
+        bench.step();
+        let absence = bench.signer.absence(&bench.chain, bench.now).unwrap();
+        let text = absence.to_string();
+        assert_eq!(text.matches("`larkspur ").count(), 1, "{text}");
+        assert!(!text.contains("--without-members"), "{text}");
+        assert_eq!(text.contains("--force"), text.contains("can lose saved withdrawals"), "{text}");
+        absence.remedy().unwrap()
+    };
+    let mut bench = Bench::cold();
+    assert_eq!(remedy(&mut bench), Remedy::FoundAnew);
+    bench.seal();
+    assert_eq!(remedy(&mut bench), Remedy::Override);
+
+    bench.signer.vouch_for(bench.chain.sealed());
+    bench.step();
+    bench.network.grow(&mut bench.chain, [0]);
+    bench.signer.take_floor(&bench.chain, bench.chain.deep());
+    bench.step();
+    assert_eq!(remedy(&mut bench), Remedy::Force);
+    bench.reboot();
+    assert_eq!(remedy(&mut bench), Remedy::ConfirmDisk);
 }

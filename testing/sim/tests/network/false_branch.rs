@@ -72,6 +72,15 @@ fn servers_that_go_back_to_the_shorter_branch_lift_no_halt_of_either_layer() {
 
 #[test]
 fn a_device_that_has_stated_the_false_height_rejoins_without_its_operator() {
+    rejoin_below_a_false_height(Cluster::crash);
+}
+
+#[test]
+fn so_does_one_whose_machine_reboots_with_the_repair() {
+    rejoin_below_a_false_height(Cluster::reboot);
+}
+
+fn rejoin_below_a_false_height(stop: fn(&mut Cluster, HostId)) {
     let device = HostId(0);
     let cluster = &mut halt_and_repair(&[device]).cluster;
     // With another device away, roll calls ask this one too.
@@ -81,7 +90,7 @@ fn a_device_that_has_stated_the_false_height_rejoins_without_its_operator() {
     run_until(cluster, |it| !is_halted(it, device));
 
     cluster.call(device, |it, _| it.sync().unwrap());
-    cluster.crash(device);
+    stop(cluster, device);
     cluster.start(device);
     cluster.run_for(seconds(30));
 

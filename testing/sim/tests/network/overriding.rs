@@ -348,13 +348,21 @@ fn an_override_loses_no_withdrawal_although_all_machines_but_a_stopped_followers
     assert!(cluster.replica(HostId(0)).unwrap().signers().does_override_await_members());
 }
 
-/// Nothing that a device can see shows that seal.
+/// Nothing that runs has seen that seal, so this is the very same to the devices as a restore with no later seal at all.
 #[test]
-fn an_override_that_waives_the_members_after_such_a_restore_drops_a_seal_and_all_halt_if_it_returns() {
-    let (mut trial, id, number) = override_after_a_general_restore(without_members);
-    let cluster = &mut trial.cluster;
-    assert!(newest_of_the_running(cluster) > number && !is_saved_at(cluster, HostId(0), id));
+#[should_panic(expected = "they seal a history without it")]
+fn an_override_that_waives_the_members_after_such_a_restore_loses_no_withdrawal() {
+    let (Trial { cluster, .. }, id, number) = &override_after_a_general_restore(without_members);
+    assert!(
+        newest_of_the_running(cluster) == *number || is_saved_at(cluster, HostId(0), *id),
+        "they seal a history without it"
+    );
+}
 
+#[test]
+fn if_that_seal_then_returns_every_node_halts_and_nothing_is_paid_twice() {
+    let (mut trial, id, _) = override_after_a_general_restore(without_members);
+    let cluster = &mut trial.cluster;
     let holder = cluster.followers().next().unwrap();
     cluster.start(holder);
     assert!(is_saved_at(cluster, holder, id));

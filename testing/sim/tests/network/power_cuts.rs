@@ -16,7 +16,7 @@ use crate::{chain, run_until, run_while, seconds};
 const FIRST: HostId = HostId(0);
 
 /// A quiet network whose members can all vouch.
-fn network(federation: FederationSize) -> Trial {
+pub(crate) fn network(federation: FederationSize) -> Trial {
     let mut trial = quiet_network(Topology { federation, ..Topology::default() });
     await_end_of_doubt(&mut trial.cluster);
     trial
@@ -38,11 +38,11 @@ pub(crate) fn start(cluster: &mut Cluster, hosts: impl IntoIterator<Item = HostI
     hosts.into_iter().for_each(|host| cluster.start(host));
 }
 
-fn absence(cluster: &Cluster, host: HostId) -> Option<Absence> {
+pub(crate) fn absence(cluster: &Cluster, host: HostId) -> Option<Absence> {
     cluster.replica(host)?.signers().absence()
 }
 
-fn floor(cluster: &Cluster, host: HostId) -> Option<BlockId> {
+pub(crate) fn floor(cluster: &Cluster, host: HostId) -> Option<BlockId> {
     let Wait::Floor(floor) = absence(cluster, host)?.wait else { return None };
     Some(floor)
 }
@@ -51,7 +51,7 @@ fn objects(cluster: &Cluster, objection: Objection) -> bool {
     absence(cluster, FIRST).and_then(|it| it.members).is_some_and(|it| it.objecting.contains_key(&objection))
 }
 
-fn give(cluster: &mut Cluster, host: HostId, order: Order) -> Result<(), Contradiction> {
+pub(crate) fn give(cluster: &mut Cluster, host: HostId, order: Order) -> Result<(), Contradiction> {
     cluster.call(host, |it, _| it.operator().order_override(order)).unwrap()
 }
 
@@ -207,8 +207,21 @@ fn devices_wait_while_over_a_third_has_attested_a_rival_and_the_command_in_the_a
     let cluster = &mut trial.cluster;
     expect_to_stay_cold(cluster);
     let alarm = absence(cluster, FIRST).unwrap().to_string();
-    assert!(alarm.contains("4 have attested a rival") && alarm.contains("--without-members"), "{alarm}");
+    assert!(alarm.contains("4 have attested a rival") && alarm.contains("confirm-disk"), "{alarm}");
+    assert!(!alarm.contains("override"), "{alarm}");
 
+    cluster
+        .devices()
+        .for_each(|host| cluster.call(host, |it, _| it.operator().order_confirmation().unwrap()).unwrap());
+    expect_another_seal(cluster, &hosts(0..5));
+    finish(trial);
+}
+
+#[test]
+fn an_override_waits_for_members_that_have_attested_a_rival_unless_it_waives_their_word() {
+    let mut trial = with_rival_tips();
+    let cluster = &mut trial.cluster;
+    expect_to_stay_cold(cluster);
     let order = Order::naming(chain(cluster, FIRST).sealed());
     cluster.devices().for_each(|host| give(cluster, host, order.clone()).unwrap());
     expect_to_stay_cold(cluster);

@@ -8,8 +8,11 @@ use chain::{Chain, Lookup};
 use primitives::{BasaltHeight, Height, Millis, Sats, Seq};
 use replica::{Needs, Unready};
 use sim::{Cluster, HostId, Operators, Trial};
+use store::{MemoryStore, Store};
 
 use crate::joining::{age, expect_whole_history, follower, join, old_network, topology, wipe};
+use crate::lost_disks::{expect_another_seal, hosts};
+use crate::power_cuts::{cut_the_power, start};
 use crate::{busy, chain, run_until, seconds};
 
 const DEVICE: HostId = HostId(0);
@@ -282,4 +285,26 @@ fn a_pruning_node_whose_server_loses_a_signed_block_keeps_its_books() {
 
     trial.cluster.hosts().for_each(|it| trial.cluster.hold_server_at(it, None));
     trial.finish().unwrap();
+}
+
+#[test]
+fn a_device_whose_record_names_a_block_that_it_will_never_fetch_is_vouched_for_after_a_power_cut() {
+    const RECORD: &str = "signer/record";
+    let trial = busy(Trial::new(topology(), 0));
+    let disk = MemoryStore::default();
+    disk.put(RECORD, Vec::new(), trial.cluster.backup(DEVICE).get(RECORD, &[]));
+    disk.sync().unwrap();
+    let mut trial = age(trial);
+    trial.work_for(seconds(20)).unwrap();
+    let (cluster, quorum) = (&mut trial.cluster, hosts(0..3));
+
+    cut_the_power(cluster);
+    cluster.prune(DEVICE, Some(DEPTH));
+    cluster.hold_back_batches(Some(DEVICE));
+    cluster.swap_disk(DEVICE, &disk);
+    start(cluster, quorum.clone());
+    run_until(cluster, |it| it.joins(DEVICE) == 1);
+    cluster.hold_back_batches(None);
+
+    expect_another_seal(cluster, &quorum);
 }

@@ -41,12 +41,17 @@ fn a_device_that_alone_holds_the_first_takes_the_second_completes_a_bare_quorum_
     let sitting = office(cluster, watcher).epoch();
     let has_seated = |it: &Cluster, host| office(it, host).epoch() > sitting;
 
+    let backups = Vec::from_iter(quorum.iter().map(|&host| (host, cluster.backup(host))));
     start(cluster, quorum.clone());
     run_until(cluster, |it| quorum.iter().any(|&host| has_seated(it, host)));
-    let (holders, others): (Vec<_>, Vec<_>) = quorum.iter().partition(|&&host| has_seated(cluster, host));
-    let [holder] = holders.try_into().unwrap();
-    let hidden = office(cluster, holder).clone();
+    let holder = *quorum.iter().find(|&&host| has_seated(cluster, host)).unwrap();
+    let (hidden, others) =
+        (office(cluster, holder).clone(), Vec::from_iter(quorum.iter().copied().filter(|&it| it != holder)));
     cut_the_power(cluster);
+    backups
+        .iter()
+        .filter(|(host, _)| *host != holder)
+        .for_each(|(host, disk)| cluster.swap_disk(*host, disk));
     run_until(cluster, |it| chain(it, watcher).deep().height > hidden.block.height);
 
     start(cluster, others.iter().copied().chain([SPARE]));

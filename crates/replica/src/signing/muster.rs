@@ -1,0 +1,140 @@
+//! When devices begin a recovery seal, and for which block. Nothing that is saved rests on this.
+//!
+//! A device with a floor is no witness and gives no word, and only a seal frees it. So it takes one only if that seal is within reach, and
+//! if nothing cheaper will do:
+//!
+//! - A quorum offers the very same block, and each of them is permitted to take it.
+//! - Too few devices can vote to bring the others back, or they have had their time and failed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use chain::{Chain, Relation};
+use primitives::{BlockId, Millis};
+use signer::{ANSWER_MAX_AGE, Footing, is_floor_over, meets_every_roll_call};
+
+use crate::context::Context;
+use crate::hindrance::Hindrance;
+use crate::peers::Peer;
+use crate::timeouts::{LAGGARDS_EXPECTED_FOR, SEALS_STOPPED_AFTER, WITNESSES_AWAITED_FOR};
+
+/// A device's offers of this many blocks count, since blocks can come faster than offers.
+const OFFERS_PER_SEAT: usize = 16;
+
+/// All times here are steady times.
+#[derive(Default)]
+pub(crate) struct Muster {
+    /// By seat, this device's own included. Each has the time at which it was last made, and the newest comes first.
+    offers: BTreeMap<u8, VecDeque<(BlockId, Millis)>>,
+    /// Since when a quorum has answered, of which some cannot vote.
+    needed_since: Option<Millis>,
+    attempt: Option<Attempt>,
+}
+
+/// A recovery in which this device has taken a floor.
+struct Attempt {
+    floor: BlockId,
+    /// The other devices that ran when it last had that floor.
+    among: BTreeSet<u8>,
+    /// Whether its operator has dropped the floor.
+    is_given_up: bool,
+}
+
+/// What the other devices have lately shown.
+pub(crate) struct Roll {
+    /// The verified answers about their floors, by seat.
+    answers: BTreeMap<u8, Footing>,
+    /// The seats that show no reason why they could not vote.
+    at_work: BTreeSet<u8>,
+    /// Those that say that they have lost Basalt.
+    without_basalt: BTreeSet<u8>,
+    stopped_for: Millis,
+}
+
+impl Roll {
+    pub(crate) fn of(cx: &Context, now: Millis) -> Self {
+        let stopped_for = cx.keys.signer.seals_stopped_for(now);
+        let is_level =
+            |it: &Peer| stopped_for < LAGGARDS_EXPECTED_FOR || it.seal >= cx.chain.last_seal_number();
+        let seats = |holds: &dyn Fn(&Peer) -> bool| {
+            let seats = cx.peers.values().filter_map(|peer| peer.device.filter(|_| holds(peer)));
+            seats.filter(|&seat| Some(seat) != cx.keys.device()).collect()
+        };
+        Self {
+            answers: cx.keys.signer.footings(),
+            at_work: seats(&|peer| is_level(peer) && Hindrance::of_peer(cx, peer, now).is_none()),
+            without_basalt: seats(&|peer| Hindrance::told_by(peer) == Some(Hindrance::NoBasalt)),
+            stopped_for,
+        }
+    }
+}
+
+impl Muster {
+    pub(crate) fn hear_offer(&mut self, seat: u8, block: BlockId, now: Millis) {
+        let offers = self.offers.entry(seat).or_default();
+        offers.retain(|&(it, _)| it != block);
+        offers.push_front((block, now));
+        offers.truncate(OFFERS_PER_SEAT);
+    }
+
+    /// This device has no block to offer, or no reason to.
+    pub(crate) fn rest(&mut self) {
+        self.needed_since = None;
+    }
+
+    /// Forgets what is old, and notes what has become of this device's `floor`.
+    pub(crate) fn follow(&mut self, chain: &Chain, floor: Option<BlockId>, roll: &Roll, now: Millis) {
+        self.offers.retain(|_, offers| {
+            offers.retain(|&(_, at)| now < at + ANSWER_MAX_AGE);
+            !offers.is_empty()
+        });
+        self.attempt = match floor {
+            Some(floor) => {
+                let among = roll.answers.keys().chain(&roll.at_work).copied().collect();
+                Some(Attempt { floor, among, is_given_up: false })
+            }
+            None => self
+                .attempt
+                .take()
+                .filter(|it| !is_floor_over(chain, it.floor))
+                .filter(|it| roll.answers.keys().all(|seat| it.among.contains(seat)))
+                .map(|it| Attempt { is_given_up: true, ..it }),
+        };
+    }
+
+    /// Whether `block` would repeat an attempt that its operator has given up, with no device that was missing then.
+    ///
+    /// The device would otherwise have a floor again before the next operator had acted.
+    pub(crate) fn repeats_a_failure(&self, chain: &Chain, block: BlockId) -> bool {
+        let given_up = self.attempt.as_ref().filter(|it| it.is_given_up);
+        given_up.is_some_and(|it| chain.relation(block, it.floor) == Relation::Compatible)
+    }
+
+    /// Whether seals have stopped, and the devices that can vote will not get them going again. `own` is this device's answer.
+    ///
+    /// A device with an older seal counts as a voter while it may only be slow. So does one that is at work and has not answered, since its
+    /// answer may be on its way. One liar could otherwise make a sound quorum take floors at every slow seal.
+    pub(crate) fn is_due(&mut self, chain: &Chain, own: &Footing, roll: &Roll, now: Millis) -> bool {
+        let (quorum, able) = (chain.federation().threshold(), roll.answers.len() + 1);
+        let votes =
+            |it: &&Footing| it.can_vote && (roll.stopped_for < LAGGARDS_EXPECTED_FOR || it.seal >= own.seal);
+        let voters = roll.answers.values().chain([own]).filter(votes).count();
+        let unheard = roll.at_work.iter().filter(|seat| !roll.answers.contains_key(seat)).count();
+        let is_needed = able >= quorum && voters < able && roll.stopped_for >= SEALS_STOPPED_AFTER;
+        self.needed_since = is_needed.then(|| self.needed_since.unwrap_or(now));
+        self.needed_since.is_some_and(|since| {
+            voters + unheard < meets_every_roll_call(chain.federation()).min(quorum)
+                || now.since(since).min(roll.stopped_for) >= WITNESSES_AWAITED_FOR
+        })
+    }
+
+    /// Whether this device, in the seat `own`, and the rest of a quorum have lately offered `block`.
+    ///
+    /// A device of release 0.4.0 answers without an offer. It counts for any block, unless it has lost Basalt.
+    pub(crate) fn is_offered(&self, chain: &Chain, own: u8, roll: &Roll, block: BlockId) -> bool {
+        let has_offered = |seat| Some(self.offers.get(seat)?.iter().any(|&(it, _)| it == block));
+        let others = roll.answers.iter().filter(|(seat, answer)| {
+            answer.floor == Some(block) || has_offered(*seat).unwrap_or(!roll.without_basalt.contains(seat))
+        });
+        has_offered(&own) == Some(true) && others.count() + 1 >= chain.federation().threshold()
+    }
+}

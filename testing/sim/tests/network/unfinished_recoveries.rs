@@ -1,0 +1,130 @@
+//! A recovery seal that cannot be finished must not begin, and one that has begun must leave a way on.
+
+use primitives::Sats;
+use replica::Order;
+use signer::Remedy;
+use sim::{Cluster, FederationSize, HostId, Topology};
+
+use crate::loss::is_back;
+use crate::lost_disks::{expect_another_seal, hosts, quiet_network};
+use crate::power_cuts::{absence, await_end_of_doubt, cut_the_power, floor, give, network, start};
+use crate::{answers, chain, run_until, run_while, seconds};
+
+const FIRST: HostId = HostId(0);
+
+fn has_no_floors(cluster: &Cluster) -> bool {
+    cluster.devices().all(|host| floor(cluster, host).is_none())
+}
+
+/// Cuts the power of `lost` while no seal is being decided.
+fn lose_between_seals(cluster: &mut Cluster, lost: &[HostId]) {
+    cluster.producers().for_each(|host| cluster.pause(host));
+    cluster.run_for(seconds(1));
+    lost.iter().for_each(|&host| cluster.reboot(host));
+    cluster.producers().for_each(|host| cluster.resume(host));
+}
+
+/// Runs until the blocks that rest on newer Basalt blocks have left it far behind.
+fn take_basalt_from(cluster: &mut Cluster, blind: HostId) {
+    cluster.hide_basalt(&[blind]);
+    run_until(cluster, |it| chain(it, FIRST).tip().height > chain(it, blind).tip().height.plus(15));
+}
+
+#[test]
+fn devices_that_can_bring_a_booted_one_back_take_no_floor_and_nodes_answer_although_it_fails_again() {
+    let cluster = &mut network(FederationSize::FIVE).cluster;
+    let (booted, follower) = (HostId(3), cluster.followers().next().unwrap());
+    lose_between_seals(cluster, &hosts(3..5));
+    cluster.run_for(seconds(30));
+
+    cluster.start(booted);
+    run_while(cluster, seconds(7), has_no_floors);
+    assert!(absence(cluster, booted).unwrap().is_vouched);
+    cluster.reboot(booted);
+    assert!(answers(cluster, follower));
+
+    cluster.start(booted);
+    run_until(cluster, |it| is_back(it, booted));
+    assert!(has_no_floors(cluster));
+    expect_another_seal(cluster, &hosts(0..4));
+}
+
+#[test]
+fn a_device_without_basalt_makes_up_no_quorum_for_a_recovery_seal_however_long_that_lasts() {
+    for lost in [hosts(3..5), hosts([1, 3, 4])] {
+        let cluster = &mut network(FederationSize::FIVE).cluster;
+        lose_between_seals(cluster, &lost);
+        take_basalt_from(cluster, HostId(2));
+
+        start(cluster, hosts(0..4));
+        run_while(cluster, seconds(30), has_no_floors);
+
+        cluster.hide_basalt(&[]);
+        expect_another_seal(cluster, &hosts(0..4));
+    }
+}
+
+/// Devices 2 and 3 boot, and all four take floors. Device 3 loses power again before its vote has left.
+fn strand_three_floors(cluster: &mut Cluster) {
+    cluster.withhold_recovery_votes(HostId(3));
+    start(cluster, hosts(0..4));
+    run_until(cluster, |it| hosts(0..4).into_iter().all(|host| floor(it, host).is_some()));
+    cluster.reboot(HostId(3));
+    cluster.run_for(seconds(10));
+    cluster.count_all_recovery_votes();
+}
+
+#[test]
+fn devices_that_have_run_since_the_founding_pay_in_an_emergency_although_they_have_floors() {
+    let topology =
+        Topology { federation: FederationSize::FIVE, emergency_delay_blocks: 60, ..Topology::default() };
+    let mut trial = quiet_network(topology);
+    let cluster = &mut trial.cluster;
+    await_end_of_doubt(cluster);
+    lose_between_seals(cluster, &hosts(2..5));
+    let producer = cluster.producers().next().unwrap();
+    trial.users.withdraw(cluster, producer, 0, Sats(50_000)).unwrap();
+    strand_three_floors(cluster);
+    cluster.call(HostId(2), |it, _| it.operator().confirm_disk().unwrap());
+    let paid = |it: &Cluster| it.replica(FIRST).unwrap().custody().basalt().baton().unwrap().paid;
+    let (before, deadline) = (paid(cluster), chain(cluster, FIRST).office().signers.deadline());
+
+    while cluster.ledger().height() < deadline.0 {
+        cluster.run_for(seconds(1));
+    }
+
+    assert!(hosts(0..3).into_iter().all(|host| floor(cluster, host).is_some()));
+    run_until(cluster, |it| paid(it) > before);
+}
+
+#[test]
+fn devices_whose_floors_were_dropped_by_force_seal_again_with_whichever_device_returns() {
+    for returning in [hosts([3]), hosts([4]), hosts(3..5)] {
+        let cluster = &mut network(FederationSize::FIVE).cluster;
+        cut_the_power(cluster);
+        strand_three_floors(cluster);
+        assert_eq!(absence(cluster, FIRST).unwrap().remedy(), Some(Remedy::ConfirmDisk));
+        let order = Order { is_forced: true, ..Order::naming(chain(cluster, FIRST).sealed()) };
+        hosts(0..3).into_iter().for_each(|host| give(cluster, host, order.clone()).unwrap());
+        run_until(cluster, |it| hosts(0..3).into_iter().all(|host| is_back(it, host)));
+
+        start(cluster, returning.clone());
+
+        expect_another_seal(cluster, &[hosts(0..3), returning].concat());
+    }
+}
+
+#[test]
+fn cold_devices_that_are_vouched_for_do_not_excuse_an_override_that_names_too_low_a_block() {
+    let cluster = &mut network(FederationSize::FIVE).cluster;
+    let low = chain(cluster, FIRST).sealed();
+    cluster.run_for(seconds(3));
+    cut_the_power(cluster);
+    start(cluster, hosts(0..3));
+    cluster.run_for(seconds(12));
+    assert!(hosts(0..3).into_iter().all(|host| absence(cluster, host).unwrap().is_vouched));
+
+    let refusal = give(cluster, FIRST, Order::naming(low));
+
+    assert_eq!(refusal, Err(replica::Contradiction::Final(chain(cluster, FIRST).sealed())));
+}
