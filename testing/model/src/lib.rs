@@ -31,7 +31,7 @@
 //! | a fifth, of a founder whose memory is restored | `founding.rs` |
 //! | a sixth, of the pledges on a disk that may be old | `old_pledges.rs` |
 //! | a seventh, of a device that lowers its Basalt mark | `false_marks.rs` |
-//! | three more, of members who vouch for rebooted devices | [`vouching`] |
+//! | four more, of members who vouch for rebooted devices | [`vouching`] |
 
 mod device;
 mod false_marks;

@@ -15,7 +15,9 @@ use signer::{ANSWER_MAX_AGE, Footing, is_floor_over, meets_every_roll_call};
 use crate::context::Context;
 use crate::hindrance::Hindrance;
 use crate::peers::Peer;
-use crate::timeouts::{LAGGARDS_EXPECTED_FOR, SEALS_STOPPED_AFTER, WITNESSES_AWAITED_FOR};
+use crate::timeouts::{
+    LAGGARDS_EXPECTED_FOR, SEALS_STOPPED_AFTER, VOTERS_AWAITED_FOR, WITNESSES_AWAITED_FOR,
+};
 
 /// A device's offers of this many blocks count, since blocks can come faster than offers.
 const OFFERS_PER_SEAT: usize = 16;
@@ -25,7 +27,7 @@ const OFFERS_PER_SEAT: usize = 16;
 pub(crate) struct Muster {
     /// By seat, this device's own included. Each has the time at which it was last made, and the newest comes first.
     offers: BTreeMap<u8, VecDeque<(BlockId, Millis)>>,
-    /// Since when a quorum has answered, of which some cannot vote.
+    /// Since when a quorum has answered while seals have stopped.
     needed_since: Option<Millis>,
     attempt: Option<Attempt>,
 }
@@ -119,11 +121,12 @@ impl Muster {
             |it: &&Footing| it.can_vote && (roll.stopped_for < LAGGARDS_EXPECTED_FOR || it.seal >= own.seal);
         let voters = roll.answers.values().chain([own]).filter(votes).count();
         let unheard = roll.at_work.iter().filter(|seat| !roll.answers.contains_key(seat)).count();
-        let is_needed = able >= quorum && voters < able && roll.stopped_for >= SEALS_STOPPED_AFTER;
+        let is_needed = able >= quorum && roll.stopped_for >= SEALS_STOPPED_AFTER;
         self.needed_since = is_needed.then(|| self.needed_since.unwrap_or(now));
+        let patience = if voters < able { WITNESSES_AWAITED_FOR } else { VOTERS_AWAITED_FOR };
         self.needed_since.is_some_and(|since| {
             voters + unheard < meets_every_roll_call(chain.federation()).min(quorum)
-                || now.since(since).min(roll.stopped_for) >= WITNESSES_AWAITED_FOR
+                || now.since(since).min(roll.stopped_for) >= patience
         })
     }
 

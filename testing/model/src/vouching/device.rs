@@ -1,4 +1,4 @@
-//! One device's state, and what it does with a seal. The rules on seals are those of `chain/seals.rs`, as release 0.3.0 has them.
+//! One device's state, and what it does with a seal. The rules on seals are those of `chain/seals.rs` and `chain/twins.rs`.
 
 use super::tree::{Block, Blocks, ROOT, Tree};
 
@@ -49,8 +49,12 @@ impl Device {
                 && seal.number > self.last.number
                 && tree.is_above(seal.block, self.last.block)
         };
+        let is_later_twin = self.last.is_seating
+            && seal.number > self.last.number
+            && tree.extends(seal.block, self.last.block);
         // A seating never goes stale.
-        !tree.are_rivals(seal.block, self.sealed) && ((seal.is_seating && self.last.office == 0) || is_next())
+        let seats = seal.is_seating && (self.last.office == 0 || (is_later_twin && !self.runs_release));
+        !tree.are_rivals(seal.block, self.sealed) && (seats || is_next())
     }
 
     /// Any seal that it takes ends its lock, whatever that was on.

@@ -410,7 +410,7 @@ impl System for Devices {
                 })
             }),
             Promise::GoesOn => self.goes_on(world),
-            Promise::VouchCoversAll => true,
+            _ => true,
         }
     }
 }

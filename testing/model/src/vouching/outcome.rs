@@ -19,6 +19,12 @@ pub enum Promise {
     NobodyStranded,
     /// Once the faults end, the network seals again and every running device is warm, with no operator.
     GoesOn,
+    /// While the quorum is lost between two seals, nodes answer if an emergency quorum has had no fault.
+    KeepsAnswering,
+    /// An emergency quorum of warm devices can agree that the deadline has come.
+    KeepsEmergencyPath,
+    /// Devices that take floors also make a seal, unless another fault strikes first.
+    FinishesWhatItBegins,
 }
 
 /// What a search came to.
