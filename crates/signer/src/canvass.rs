@@ -138,7 +138,9 @@ impl fmt::Display for Shortfall {
         for (objection, weight) in objecting {
             let why = match objection {
                 Objection::OutOfStep => "are at another point of the two chains",
-                Objection::Doubt => "have rebooted or upgraded, and are still in doubt",
+                Objection::Doubt => {
+                    "have started without an anchor, as after a reboot, and are still in doubt"
+                }
                 Objection::Rival => "have attested a rival of this node's chain",
                 Objection::Deadline => "have seen a deadline",
             };

@@ -2,11 +2,12 @@
 
 use std::fmt;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;
 use primitives::{BlockId, SealNumber};
 
 /// What an override names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Newest {
     /// The block itself, whose seal may be lost. A typo names no block at all.
     Block(BlockId),

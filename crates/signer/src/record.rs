@@ -21,6 +21,23 @@ const PLAIN: u8 = 2;
 /// That of a record which is followed by both.
 const EXTENDED: u8 = 3;
 
+/// That of an anchor that begins with its operator's orders, and goes on with a record or with nothing. Release 0.4.0 takes it for none.
+const WITH_ORDERS: u8 = 4;
+
+/// Puts the operator's `orders`, if there are any, in front of what an anchor holds.
+pub(crate) fn join_orders(orders: &[u8], rest: Vec<u8>) -> Vec<u8> {
+    if orders.is_empty() {
+        return rest;
+    }
+    [borsh::to_vec(&(WITH_ORDERS, orders)).expect("orders are short"), rest].concat()
+}
+
+/// The reverse.
+pub(crate) fn split_orders(bytes: &[u8]) -> (Vec<u8>, &[u8]) {
+    let Some((&WITH_ORDERS, mut rest)) = bytes.split_first() else { return (Vec::new(), bytes) };
+    Vec::deserialize(&mut rest).map_or((Vec::new(), bytes), |orders| (orders, rest))
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record<P = Pauses, E = Option<Epoch>, A = u32, H = Option<BasaltHeight>> {
     pub(crate) network: GenesisHash,
@@ -132,7 +149,7 @@ impl Record {
     }
 
     pub(crate) fn decode_with_tips(bytes: &[u8]) -> Result<(Self, Option<Tips>), StoreError> {
-        let record = match bytes.split_first() {
+        let record = match split_orders(bytes).1.split_first() {
             Some((&EXTENDED, rest)) => {
                 borsh::from_slice(rest).ok().map(|(record, floor, tips)| (Self { floor, ..record }, tips))
             }

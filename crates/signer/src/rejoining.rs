@@ -148,7 +148,7 @@ impl Signer {
             state.answers.forget_before(now.since(LEASE));
             state.reports_of_a_copy.retain(|_, at| now < *at + LEASE);
             state.is_reported_copied = state.reports_of_a_copy.len() >= meets_every_seal(chain.federation())
-                || storage.anchor.has_another_holder();
+                || storage.has_another_holder();
             let is_level = is_caught_up && state.unreached_marks(chain).is_none();
             state.has_caught_up |= is_level;
             let may_be_void = is_caught_up && state.doubts_basalt_mark(now);

@@ -14,7 +14,7 @@ use crate::meter::{Hardware, Meter, Purpose};
 use crate::nonces::Generation;
 use crate::permit::{Act, Wait};
 use crate::recovery::State;
-use crate::storage::Storage;
+use crate::storage::{Copies, Storage};
 use crate::tips::{Attested, Tips};
 
 /// A node's signer. Every clone speaks to the same keys and the same record.
@@ -28,7 +28,7 @@ pub struct Signer {
 pub(crate) struct Shared {
     pub(crate) state: State,
     pub(crate) attested: Attested,
-    pub(crate) storage: Storage,
+    pub(crate) storage: Copies,
     pub(crate) hot_key: Option<HotKey>,
     pub(crate) nonces: Generation,
     /// By seat.
@@ -46,17 +46,17 @@ impl Signer {
     pub fn open(
         network: GenesisHash,
         secrets: Vec<SecretKey>,
-        mut storage: Storage,
+        storage: Storage,
         entropy: [u8; 32],
         now: Millis,
     ) -> Result<Self, StoreError> {
-        let keys = Keys(secrets.into());
+        let (keys, mut storage) = (Keys(secrets.into()), Copies::open(storage)?);
         let tips = storage.load_tips(network)?;
         let (record, is_warm) = storage.load(network, &keys, tips.as_ref())?;
         Ok(Self::new(keys, State::new(record, is_warm, entropy, now), tips, storage))
     }
 
-    pub(crate) fn new(keys: Keys, state: State, tips: Option<Tips>, storage: Storage) -> Self {
+    pub(crate) fn new(keys: Keys, state: State, tips: Option<Tips>, storage: Copies) -> Self {
         Self {
             keys,
             meter: Meter::default(),
@@ -119,6 +119,17 @@ impl Signer {
             shared.state.raise_marks(chain);
         }
         shared.commit()
+    }
+
+    /// The orders that it [keeps](Self::keep_orders), perhaps from before the start.
+    pub fn orders(&self) -> Vec<u8> {
+        self.lock().storage.orders.clone()
+    }
+
+    /// Keeps its operator's standing orders through a restart. They go to the anchor alone, since an old disk would bring back one that was
+    /// taken back. After an error the process must stop.
+    pub fn keep_orders(&self, orders: Vec<u8>) -> Result<(), StoreError> {
+        self.lock().storage.save_orders(orders)
     }
 
     /// This signer's key among the devices in office.

@@ -2,14 +2,14 @@
 //!
 //! A disk can be restored from a backup, and then looks as valid as before. So a warm device also keeps its record in the *anchor*, in
 //! memory that outlasts the process and not the machine's boot. An anchor is never old without being gone. The anchor of any other signer
-//! holds only its operator's pauses, and a member's [tips](crate::tips).
+//! holds only its operator's pauses, and a member's [tips](crate::tips). Any anchor may also hold [orders](crate::Signer::keep_orders).
 
 use primitives::GenesisHash;
 use store::{MemoryStore, SharedStore, StoreError};
 
 use crate::keys::Keys;
 use crate::pause::Pauses;
-use crate::record::Record;
+use crate::record::{Record, join_orders, split_orders};
 use crate::tips::Tips;
 
 /// The row in which a [`SharedStore`] holds a record.
@@ -42,6 +42,37 @@ impl Storage {
     pub fn in_stores(disk: SharedStore, anchor: SharedStore) -> Self {
         Self { disk: Box::new(disk), anchor: Box::new(anchor) }
     }
+}
+
+/// A [`Storage`] that a signer has opened.
+pub(crate) struct Copies {
+    disk: Box<dyn Medium>,
+    anchor: Box<dyn Medium>,
+    /// As the anchor holds them.
+    pub(crate) orders: Vec<u8>,
+}
+
+impl Copies {
+    pub(crate) fn open(Storage { disk, mut anchor }: Storage) -> Result<Self, StoreError> {
+        let (orders, _) = split_orders(&anchor.read()?);
+        Ok(Self { disk, anchor, orders })
+    }
+
+    pub(crate) fn has_another_holder(&mut self) -> bool {
+        self.anchor.has_another_holder()
+    }
+
+    /// Replaces the orders, and leaves the rest of the anchor as it is.
+    pub(crate) fn save_orders(&mut self, orders: Vec<u8>) -> Result<(), StoreError> {
+        let rest = split_orders(&self.anchor.read()?).1.to_vec();
+        self.anchor.write(&join_orders(&orders, rest))?;
+        self.orders = orders;
+        Ok(())
+    }
+
+    fn write_anchor(&mut self, value: Vec<u8>) -> Result<(), StoreError> {
+        self.anchor.write(&join_orders(&self.orders, value))
+    }
 
     /// A member's tips, if the anchor has them.
     pub(crate) fn load_tips(&mut self, network: GenesisHash) -> Result<Option<Tips>, StoreError> {
@@ -52,7 +83,7 @@ impl Storage {
     /// Replaces them, and leaves the rest of the anchor as it is.
     pub(crate) fn save_tips(&mut self, network: GenesisHash, tips: Option<&Tips>) -> Result<(), StoreError> {
         let anchored = Record::decode(&self.anchor.read()?).unwrap_or(Record::blank(network));
-        self.anchor.write(&anchored.encode_with(tips))
+        self.write_anchor(anchored.encode_with(tips))
     }
 
     /// The record that counts, and whether the anchor vouches for it. Both copies agree with that afterwards, and the anchor keeps `tips`.
@@ -79,7 +110,7 @@ impl Storage {
             if lacks_an_order {
                 self.disk.write(&on_disk.encode())?;
             }
-            self.anchor.write(&cold_anchor(&on_disk, tips))?;
+            self.write_anchor(cold_anchor(&on_disk, tips))?;
             return Ok((if is_disk_empty { on_disk.emptied() } else { on_disk }, false));
         };
         let is_disk_current = !is_disk_empty && on_disk.writes >= anchored.writes;
@@ -87,7 +118,7 @@ impl Storage {
         // The anchor goes first here, so that no disk gets more than one write ahead of it, however many starts fail. This write then
         // draws level with any such disk that is out of the machine.
         record.writes = record.writes.saturating_add(1);
-        self.anchor.write(&record.encode_with(tips))?;
+        self.write_anchor(record.encode_with(tips))?;
         self.disk.write(&record.encode())?;
         Ok((record, true))
     }
@@ -100,12 +131,12 @@ impl Storage {
         tips: Option<&Tips>,
     ) -> Result<(), StoreError> {
         if !is_warm {
-            self.anchor.write(&cold_anchor(record, tips))?;
+            self.write_anchor(cold_anchor(record, tips))?;
             return self.disk.write(&record.encode());
         }
         record.writes = record.writes.saturating_add(1);
         self.disk.write(&record.encode())?;
-        self.anchor.write(&record.encode_with(tips))
+        self.write_anchor(record.encode_with(tips))
     }
 }
 

@@ -12,7 +12,7 @@ use crate::origin::Origin;
 use crate::record::{Record, Version1};
 use crate::recovery::State;
 use crate::signer::Signer;
-use crate::storage::{Medium, Storage, TABLE};
+use crate::storage::{Copies, Medium, Storage, TABLE};
 use crate::sworn::Sworn;
 use crate::word::Word;
 
@@ -75,7 +75,8 @@ impl Signer {
             Keys(secrets.into()),
             state,
             None,
-            Storage { disk: Box::new(Unsynced(store)), ..Storage::default() },
+            Copies::open(Storage { disk: Box::new(Unsynced(store)), ..Storage::default() })
+                .expect("memory never fails"),
         );
         signer.lock().commits_at_once = true;
         signer

@@ -6,7 +6,7 @@
 //! No money rests on this file, and nothing in it is stored. Whatever an operator has accepted, the signing policy counts the advances
 //! as owed, and approves no payment while the vault is short.
 //!
-//! An acceptance must stay in memory, since an old disk would bring back one that the operator had taken back.
+//! An acceptance must stay off the disk, since an old one would bring back what the operator had taken back. The replica keeps it in the anchor.
 
 use books::alarm::Alarm;
 use books::follower::Follower;
@@ -43,6 +43,11 @@ pub enum Awaits {
 }
 
 impl Recovery {
+    /// The firm credit that was last seen undone.
+    pub fn undone_credit(&self) -> &Credit {
+        &self.cause.0
+    }
+
     /// The recovery that is under way now, given the one that was.
     pub(super) fn update(earlier: Option<Self>, chain: &Chain, follower: &Follower) -> Option<Self> {
         let firm = chain.last_firm_credit();

@@ -21,16 +21,6 @@ fn awaits_after_a_restart(bench: &mut Bench) -> Awaits {
 }
 
 #[test]
-#[should_panic(expected = "its operator must accept again")]
-fn an_acceptance_outlasts_a_restart() {
-    let mut bench = Bench::new(&[COIN; 5]);
-    lose_a_deposit(&mut bench, COIN / 100);
-
-    accept(&mut bench, COIN / 100);
-    assert_eq!(awaits_after_a_restart(&mut bench), Awaits::Seal, "its operator must accept again");
-}
-
-#[test]
 fn an_old_disk_brings_back_no_acceptance_that_was_taken_back() {
     let mut bench = Bench::new(&[COIN; 5]);
     lose_a_deposit(&mut bench, COIN / 100);
@@ -44,7 +34,7 @@ fn an_old_disk_brings_back_no_acceptance_that_was_taken_back() {
 }
 
 #[test]
-fn a_loss_of_nothing_is_accepted_with_zero_and_a_restart_takes_that_back() {
+fn a_loss_of_nothing_is_accepted_with_zero_and_no_disk_holds_that() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.deposit(0, &chain::testing::account(0), COIN / 100);
     bench.mine(8);

@@ -15,8 +15,8 @@ use super::memory::{Memory, is_fresh, touch};
 use super::slots::Slots;
 use crate::{Error, timeouts};
 
-/// A device has one key, or a few while it is being replaced. A node with more than this is a producer's, and needs no anchor.
-const MAX_KEYS: usize = 4;
+/// A producer with a key for every seat of the committee still has an anchor. Each key's file takes a third of a megabyte of memory.
+const MAX_KEYS: usize = 32;
 
 /// A node cannot tell which of its keys is a device's before it has the chain, so each key gets a file, and all hold the same record.
 pub(crate) struct Anchor {
@@ -34,7 +34,7 @@ pub(crate) enum AnchorError {
     Claimed(Vec<Claim>),
     #[error("cannot use {path}: {1}", path = .0.display())]
     Unusable(PathBuf, io::Error),
-    #[error("a device can have at most {MAX_KEYS} signing keys")]
+    #[error("it has over {MAX_KEYS} signing keys")]
     TooManyKeys,
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -238,6 +238,14 @@ mod tests {
         assert!(is_held_back());
         drop(first);
         assert!(!is_held_back());
+    }
+
+    #[test]
+    fn a_producer_with_a_key_for_every_seat_keeps_its_anchor_through_a_restart() {
+        let (_directory, memory, _) = machine();
+        let keys = Vec::from_iter((10..30).map(|byte| Key([byte; 32])));
+        Anchor::open(&memory, NETWORK, &keys).unwrap().write(b"tips").unwrap();
+        assert_eq!(read(&memory, &keys).unwrap(), b"tips");
     }
 
     #[test]

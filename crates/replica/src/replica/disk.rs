@@ -62,8 +62,9 @@ impl Replica {
         self.is_device() && self.cx.chain.tip().height >= self.synced.begun_at.plus(SAVED_DEPTH / 2)
     }
 
-    /// Writes the signer's record, if something rests on it.
+    /// Writes the operator's orders, and the signer's record if something rests on it.
     pub(super) fn commit_record(&mut self) -> Result<(), StoreError> {
+        self.orders.save(&mut self.cx, &self.rejoining.overriding)?;
         let Context { chain, custody, keys, .. } = &self.cx;
         if !keys.signer.must_commit() {
             return Ok(());

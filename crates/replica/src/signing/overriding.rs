@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use books::baton::Baton;
+use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Lookup::Found;
 use chain::Relation;
 use primitives::{BlockId, Height, Millis, Now, SealNumber};
@@ -20,7 +21,7 @@ use crate::peers::Peer;
 use crate::timeouts::OVERRIDE_WAIT;
 
 /// An operator's override.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Order {
     /// The newest block that is final at any node, running or not.
     pub newest: Newest,

@@ -104,7 +104,7 @@ fn unconfirmable(error: Unconfirmable) -> HttpError {
 ///
 /// It waits until the device holds the block, the members vouch for it, and every other device has answered, apart from the `absent` ones. It is refused if a peer holds
 /// a later block as final, or a payout in Basalt's blocks or mempool relies on one. `reason` says what it waits for, or why it was refused
-/// after the answer. The node forgets the call if it restarts before it is warm. It is safe to repeat the call without `discard_record`.
+/// after the answer. An override that waits outlasts a restart, but not a reboot, and a new one replaces it. It is safe to repeat the call without `discard_record`.
 #[utoipa::path(post, path = "/operator/rejoining", tag = "operator", request_body = Vouch, responses((status = OK, body = Rejoining)))]
 pub(super) async fn vouch(State(app): State<App>, Json(vouch): Json<Vouch>) -> Result<Json<Rejoining>> {
     let seats = app.node.call(|replica, _| replica.chain().federation().devices().len()).await?;

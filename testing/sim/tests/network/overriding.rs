@@ -213,6 +213,28 @@ fn an_override_loses_no_withdrawal_that_only_a_stopped_device_has_saved() {
 }
 
 #[test]
+fn an_override_that_waits_outlasts_a_restart_but_neither_a_reboot_nor_its_own_effect() {
+    let (Trial { cluster, .. }, ..) = &mut restored_with_the_block_but_not_its_seal();
+    let host = HostId(0);
+    let typo = without_members(BlockId {
+        hash: BlockHash([7; 32]),
+        height: chain(cluster, host).tip().height.plus(900),
+    });
+    let order_after = |cluster: &mut Cluster, stop: fn(&mut Cluster, HostId)| {
+        stop(cluster, host);
+        cluster.start(host);
+        standing(cluster, host).1.order().cloned()
+    };
+    give(cluster, host, typo.clone()).unwrap();
+    assert_eq!(order_after(cluster, Cluster::crash), Some(typo));
+    assert_eq!(order_after(cluster, Cluster::reboot), None);
+
+    give(cluster, host, Order { is_forced: true, ..Order::naming(chain(cluster, host).sealed()) }).unwrap();
+    run_until(cluster, |it| standing(it, host) == (false, Override::None));
+    assert_eq!(order_after(cluster, Cluster::crash), None);
+}
+
+#[test]
 fn a_mistyped_block_frees_no_device_even_by_force() {
     let (mut trial, ..) = restored_once_saved_and(|_| true);
     let cluster = &mut trial.cluster;
