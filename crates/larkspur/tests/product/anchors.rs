@@ -51,7 +51,7 @@ async fn after_a_power_cut_at_both_layers_the_status_the_log_and_a_metric_name_t
         until_metric_is(&network, device, 1).await;
         until("its log says so", async || network.read(&format!("{device}.log")).find(COMMAND)).await;
     }
-    network.until("device-1", "why the members are no help", says("have rebooted or upgraded")).await;
+    network.until("device-1", "why the members are no help", says("have started without an anchor")).await;
     let member = ["device", "status", "--node", &network.operator_url(NODES[4]), "--data-dir", NODES[4]];
     assert_eq!(network.run(&member).await.unwrap()["in_doubt"], true);
     let refusal = confirm(&network, &network.operator_url("device-4"), "device-4").await.unwrap_err();
@@ -64,6 +64,29 @@ async fn after_a_power_cut_at_both_layers_the_status_the_log_and_a_metric_name_t
         until_metric_is(&network, device, 0).await;
     }
     network.run(&["wallet", "withdraw", "0.02btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
+}
+
+#[tokio::test]
+async fn after_such_a_power_cut_a_node_that_is_no_device_says_why_a_withdrawal_waits() {
+    let (mut network, watcher) = (Network::running().await, NODES[4]);
+    network.kill_between_seals(["device-3", "device-4"]).await;
+    network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--new"]).await.unwrap();
+    let recorded =
+        network.until(watcher, "it is recorded", |it| it.withdrawals.recorded == 1).await.tip.height;
+    network.until(watcher, "it is deep", |it| it.tip.height > recorded.plus(12)).await;
+    NODES.iter().filter(|node| !["device-3", "device-4"].contains(node)).for_each(|node| network.kill(node));
+    network.clear_memory();
+    NODES.iter().for_each(|node| network.start(node));
+
+    let names_the_cause =
+        |it: &api::Alarm| it.name == "devices_silent" && it.message.contains("4 of them are cold");
+    network.until(watcher, "it names the cause", |it| it.alarms.iter().any(names_the_cause)).await;
+
+    for device in &NODES[..4] {
+        network.until(device, "what to run", says(COMMAND)).await;
+        confirm(&network, &network.operator_url(device), device).await.unwrap();
+    }
+    network.until(watcher, "it is paid", |it| it.withdrawals.paid == 1 && it.alarms.is_empty()).await;
 }
 
 #[tokio::test]

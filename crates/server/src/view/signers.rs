@@ -13,6 +13,7 @@ use replica::Needs;
 use vault::{Member, SignerSet, Tier, Vault};
 
 use super::View;
+use super::delay::BLOCKS_OF_GRACE;
 use crate::error::{HttpError, Result};
 use crate::{elections, timeouts};
 
@@ -26,6 +27,30 @@ impl View<'_> {
             message: doubt.to_string(),
             stops_signing: false,
         })
+    }
+
+    /// A node that no roll call reaches shows no `delay`, and so would say nothing while every payment waits. A device says why itself.
+    pub(super) fn alarm_about_silent_devices(&self) -> Option<Alarm> {
+        if self.standing.hears_devices || self.replica.is_device() || !self.is_ready_on_larkspur() {
+            return None;
+        }
+        let blocks = self.basalt_blocks_since(&self.header_at_saved_depth(self.counts().accepted)?);
+        if blocks < BLOCKS_OF_GRACE || self.chain.deep().height < self.chain.sealed().height.plus(SAVED_DEPTH)
+        {
+            return None;
+        }
+        let hindrances = self.replica.signers().hindrances(&self.chain.office().signers, self.now);
+        let cause = match hindrances.values().filter(|&&it| it == Hindrance::Cold).count() {
+            0 => "They are down, cut off from this node, or cold after a reboot".into(),
+            cold => format!(
+                "{cold} of them are cold after a reboot, and wait for their operators if pools with over a third of the weight rebooted too"
+            ),
+        };
+        let message = format!(
+            "a withdrawal has waited {blocks} Basalt blocks, nothing is being sealed, and too few devices answer. {cause}. \
+             `larkspur device status` at a device says what it waits for"
+        );
+        Some(Alarm { name: "devices_silent".into(), message, stops_signing: false })
     }
 
     /// Seals go on, but seat nobody. The vault then stays at its address, whose deadline draws near.

@@ -225,8 +225,13 @@ alarm("key_in_use_elsewhere", message, false)
         })
     }
 
-    fn alarms_about_finality(&self) -> [Option<Alarm>; 3] {
-        [self.unconfirmed_settlement(), self.alarm_about_a_seating(), self.alarm_about_unseated_winners()]
+    fn alarms_about_finality(&self) -> [Option<Alarm>; 4] {
+        [
+            self.unconfirmed_settlement(),
+            self.alarm_about_a_seating(),
+            self.alarm_about_unseated_winners(),
+            self.alarm_about_silent_devices(),
+        ]
     }
 
     fn alarms_about_this_build(&self) -> [Option<Alarm>; 3] {

@@ -185,8 +185,8 @@ fn an_order_to_discard_the_record_that_waits_for_nothing_takes_effect_at_a_warm_
         &mut quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() }).cluster;
     let named = newest_of_the_running(cluster);
     cluster.call(LATE, |it, _| it.operator().order_override(discarding(named)).unwrap());
-    cluster.run_for(seconds(5));
-    assert_eq!(standing(cluster, LATE), (false, Override::None));
+    run_until(cluster, |it| standing(it, LATE).0);
+    run_until(cluster, |it| standing(it, LATE) == (false, Override::None));
 }
 
 #[test]

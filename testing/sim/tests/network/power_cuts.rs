@@ -444,7 +444,10 @@ fn if_a_device_withholds_its_recovery_vote_the_alarm_comes_and_its_command_works
     assert!(floor(cluster, FIRST).is_some() && !absence(cluster, FIRST).unwrap().needs_operator);
     run_until(cluster, |it| absence(it, FIRST).unwrap().needs_operator);
     let alarm = absence(cluster, FIRST).unwrap().to_string();
-    assert!(alarm.contains("withholds its vote") && alarm.contains("--force"), "{alarm}");
+    assert!(alarm.contains("withholds its vote") && alarm.contains("confirm-disk"), "{alarm}");
+    cluster.call(FIRST, |it, _| it.operator().confirm_disk().unwrap());
+    let alarm = absence(cluster, FIRST).unwrap().to_string();
+    assert!(alarm.contains("--force") && alarm.contains("can lose saved withdrawals"), "{alarm}");
 
     cluster.call(old, |it, _| it.operator().confirm_disk().unwrap());
     let order = Order { is_forced: true, ..Order::naming(chain(cluster, FIRST).sealed()) };
