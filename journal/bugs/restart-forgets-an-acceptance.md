@@ -29,3 +29,11 @@ Both are in `crates/cosign/tests/custody/accepting.rs`. The first fails without 
 
 The backup that we had listed as a cost [let a signer sign against its operator's will](backup-revives-an-acceptance.md). That is worse than a delay, so an acceptance is again kept only in memory. The fix for the sibling stays.
 `an_acceptance_outlasts_a_restart` is expected to fail.
+
+## Fixed in the anchor
+
+An independent test of the known risks showed the cost on real processes: one pool's restart kept a whole network halted. The acceptance now lives in the anchor alone, in front of the record, with the digest of the undone credit. No backup can bring an anchor back, so the reason for undoing the first fix is gone.
+
+A reboot still forgets it, and must, since nothing that outlasts a reboot can be told from an old copy. Release 0.4.0 cannot read such an anchor, so a signer that goes back to it during a recovery starts cold. A loss of zero that has been accepted can no longer be taken back by a restart, but a pause has the same effect.
+
+`an_acceptance_outlasts_a_restart_and_no_old_disk_brings_back_one_that_was_taken_back` takes the place of the expected failure. It is in the simulation, because custody's bench has no anchors.

@@ -158,12 +158,6 @@ impl Signer {
             let seats = (0..).zip(chain.federation().devices()).filter(|_| state.is_asking());
             seats.filter(|(_, device)| holds(device)).map(|(seat, _)| seat).collect()
         };
-        let warm = seats_where(&|device| {
-            let is_sure = |it: &Answer| it.testimony.is_warm && it.testimony.frontier.is_some();
-            *device != own
-                && state.guards_the_baton(chain, device)
-                && state.answers.of(device).is_some_and(is_sure)
-        });
         let recovering =
             state.permits(chain, own, Act::Recover).ok().map(|()| state.floors.others().len() + 1);
         // The others answer only if they have a block to offer, so without one it cannot count them.
@@ -171,33 +165,12 @@ impl Signer {
             recovering.is_some_and(|it| it >= chain.federation().threshold() || state.offered().is_none());
         let is_stranded = |block| is_stranded(chain, block);
         let is_overdue = state.seals_stopped_for(now) >= LONGEST_WAIT;
-        let needs_operator_at = match wait {
-            Wait::KeyInUse | Wait::Founders | Wait::OldWords => Millis::MAX,
-            Wait::Seal(block) | Wait::Floor(block) if is_able && !is_stranded(block) && !is_overdue => {
-                Millis::MAX
-            }
-            Wait::Floor(_) => state.old_words_expire_at(),
-            // It has become warm without a frontier, which matters only once there is a quorum again.
-            Wait::Rounds
-                if !is_cold && state.heard(chain, own).count() + 1 >= chain.federation().threshold() =>
-            {
-                state.old_words_expire_at() + LONGEST_WAIT
-            }
-            _ if !is_cold => Millis::MAX,
-            _ if Vec::len(&warm) < state.witnesses_needed(chain) => state.old_words_expire_at(),
-            // A confirmation saves an hour. The override is not worth that, unless the payout never comes.
-            Wait::BuriedPayout if has_record || is_payout_overdue(state, chain) => {
-                state.old_words_expire_at()
-            }
-            Wait::BuriedPayout => Millis::MAX,
-            _ => state.old_words_expire_at() + LONGEST_WAIT,
-        };
         Some(Absence {
             wait,
             is_cold,
             has_record,
             is_network_new: chain.sealed().height == Height::ZERO,
-            needs_operator: now >= needs_operator_at,
+            needs_operator: now >= needs_operator_at(state, chain, own, wait, is_able && !is_overdue),
             members: state.shortfall(chain),
             obstacle: match wait {
                 Wait::Seal(block) | Wait::Floor(block) if is_stranded(block) => Some(Obstacle::Fork),
@@ -221,6 +194,34 @@ impl Signer {
                 }
             }),
         })
+    }
+}
+
+/// The time from which a device with this `wait` asks for its operator. It `expects_a_seal` while a recovery seal should soon come.
+fn needs_operator_at(state: &State, chain: &Chain, own: Key, wait: Wait, expects_a_seal: bool) -> Millis {
+    let is_sure = |it: &Answer| it.testimony.is_warm && it.testimony.frontier.is_some();
+    let is_witness = |&device: &&Key| {
+        *device != own
+            && state.guards_the_baton(chain, device)
+            && state.answers.of(device).is_some_and(is_sure)
+    };
+    let (warm, is_cold) = (chain.federation().devices().iter().filter(is_witness).count(), !state.is_warm());
+    match wait {
+        Wait::KeyInUse | Wait::Founders | Wait::OldWords => Millis::MAX,
+        Wait::Seal(block) | Wait::Floor(block) if expects_a_seal && !is_stranded(chain, block) => Millis::MAX,
+        Wait::Floor(_) => state.old_words_expire_at(),
+        // It has become warm without a frontier, which matters only once there is a quorum again.
+        Wait::Rounds if !is_cold && state.heard(chain, own).count() + 1 >= chain.federation().threshold() => {
+            state.old_words_expire_at() + LONGEST_WAIT
+        }
+        _ if !is_cold => Millis::MAX,
+        _ if warm < state.witnesses_needed(chain) => state.old_words_expire_at(),
+        // A confirmation saves an hour. The override is not worth that, unless the payout never comes.
+        Wait::BuriedPayout if state.record.identity.is_some() || is_payout_overdue(state, chain) => {
+            state.old_words_expire_at()
+        }
+        Wait::BuriedPayout => Millis::MAX,
+        _ => state.old_words_expire_at() + LONGEST_WAIT,
     }
 }
 

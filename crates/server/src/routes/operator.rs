@@ -87,7 +87,7 @@ pub(super) async fn recovery(State(app): State<App>) -> Result<Json<Recovery>> {
 /// Accept the loss from undone credits, and so lift the alarm `credit_undone`.
 ///
 /// The node signs again as soon as the vault is whole and the loss is at most `most`. That ends with
-/// this recovery, or with a restart. It is safe to repeat the call, and it changes nothing on a node without that alarm. A node that
+/// this recovery, or with a reboot. It is safe to repeat the call, and it changes nothing on a node without that alarm. A node that
 /// may be behind answers `not_ready`, and the call must then be repeated.
 #[utoipa::path(post, path = "/operator/recovery", tag = "operator", request_body = AcceptLoss, responses((status = OK, body = Recovery)))]
 pub(super) async fn accept_loss(

@@ -213,7 +213,7 @@ fn a_device_that_is_overridden_with_an_unsealed_block_votes_only_beyond_a_later_
     assert!(bench.step().is_cold);
     assert_eq!(bench.permits(signer::Act::TakePart), Ok(()));
     assert_eq!(bench.permits(signer::Act::Vote(SealNumber(1), 0)), waits);
-    assert_eq!((bench.word(), bench.permits(crate::bench::pledge())), (None, waits));
+    assert_eq!((bench.word(), bench.permits(crate::bench::pledge())), (Some(Assurance::Seals), waits));
 
     bench.restart();
     assert!(bench.permits(signer::Act::TakePart).is_err());
