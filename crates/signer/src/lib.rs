@@ -86,7 +86,7 @@ pub use sworn::Sworn;
 pub use testimony::Testimony;
 pub use votes::{Candidate, Forged, Lock, Phase, Polka, Proposal, Vote};
 pub use voting::Choice;
-pub use vouch::{Objection, Vouch};
+pub use vouch::{Objection, Vouch, sets_to_ask};
 pub use vouched::Question;
 pub use word::{Assurance, Word, Words};
 pub use work::{NonceWork, ScriptWork, SessionWork};

@@ -80,7 +80,7 @@ pub(crate) fn weight_to_vouch(set: &SignerSet) -> Weight {
 }
 
 /// The set in office, and every later one that is elected at or below `block`. A seating that is lost may have put any of them in office.
-pub(crate) fn sets_to_ask(chain: &Chain, block: BlockId) -> Option<Vec<&SignerSet>> {
+pub fn sets_to_ask(chain: &Chain, block: BlockId) -> Option<Vec<&SignerSet>> {
     let office = &chain.office().signers;
     let (mut sets, mut newest) = (vec![office], chain.newest_election(block)?);
     while newest.epoch() > office.epoch() {

@@ -26,6 +26,8 @@ struct OwnTickets {
     next: Slot,
     won: Vec<Ticket>,
     has_caught_up: bool,
+    /// Whether the node has any rigs. A pool's signer usually has none.
+    has_rigs: bool,
 }
 
 /// Why an operator's vote was not cast.
@@ -52,8 +54,14 @@ impl SelfVote {
         self.tickets = None;
     }
 
-    fn own_tickets(&self) -> Option<&[Ticket]> {
-        self.tickets.as_ref().filter(|tickets| tickets.has_caught_up).map(|tickets| tickets.won.as_slice())
+    /// Whether this node should vote to `keep` that election, once it has drawn its tickets.
+    fn check(&self, cx: &Context, keep: Epoch) -> Option<Result<(), Objection>> {
+        let tickets = self.tickets.as_ref().filter(|tickets| tickets.has_caught_up)?;
+        Some(if tickets.has_rigs {
+            cx.chain.check_own_vote(keep, &tickets.won)
+        } else {
+            cx.chain.check_vote_without_rigs(keep, &own_voters(cx).collect())
+        })
     }
 
     /// Signs a vote with each of this node's voters, and passes it to `submit`. Unless it is forced, the vote must
@@ -71,7 +79,7 @@ impl SelfVote {
         }
         if !force {
             cx.chain.void_elections().next().ok_or(Objection::NotVoid(keep))?;
-            cx.chain.check_own_vote(keep, self.own_tickets().ok_or(VoteError::Counting)?)?;
+            self.check(cx, keep).ok_or(VoteError::Counting)??;
         }
         // One key's waiting request must not keep the others from voting.
         let mut outcome = Ok(());
@@ -128,7 +136,7 @@ impl SelfVote {
         let keep = cx.chain.void_for(self.after_seconds?)?;
         let newest = cx.chain.void_elections().next()?.closing;
         if self.decision.is_none_or(|(closing, _)| closing != newest) {
-            let verdict = cx.chain.check_own_vote(keep, self.own_tickets()?);
+            let verdict = self.check(cx, keep)?;
             self.decision = Some((newest, verdict.map(|()| keep)));
         }
         self.decision?.1.ok()
@@ -136,7 +144,13 @@ impl SelfVote {
 
     fn draw_own_tickets(&mut self, cx: &Context, rigs: &[Rig], since: Slot, present: Slot) {
         self.tickets.take_if(|tickets| tickets.since != since);
-        let fresh = || OwnTickets { since, next: since, won: Vec::new(), has_caught_up: false };
+        let fresh = || OwnTickets {
+            since,
+            next: since,
+            won: Vec::new(),
+            has_caught_up: false,
+            has_rigs: !rigs.is_empty(),
+        };
         let tickets = self.tickets.get_or_insert_with(fresh);
         let last = tickets.next.plus(DRAWS_PER_TICK / rigs.len().max(1) as u64).min(present);
         for rig in rigs {

@@ -96,17 +96,16 @@ impl Vouching {
             (self.unproved_since, self.offered) = (None, None);
             return;
         };
-        if tip.height < self.unproved_since.get_or_insert(tip.height).plus(OWN_BLOCK_AWAITED_FOR) {
-            return;
-        }
-        let was_offered = self.offered.replace(watch).is_some();
-        let mut records = cx.chain.address_records(before.height.minus(SAVED_DEPTH));
-        if was_offered
-            && let Some(found) = records.find(|it| it.watches.iter().any(|it| it.account == watch.account))
+        // A reorg may have moved the proof to another block, and no producer would record it twice.
+        let mut records =
+            cx.chain.address_records(before.height.min(cx.chain.sealed().height).minus(SAVED_DEPTH));
+        if let Some(found) = records.find(|it| it.watches.iter().any(|it| it.account == watch.account))
             && let Found(block) = cx.chain.id_at(found.height)
         {
             cx.keys.signer.note_young_block(block);
             self.offered = None;
+        } else if tip.height >= self.unproved_since.get_or_insert(tip.height).plus(OWN_BLOCK_AWAITED_FOR) {
+            self.offered = Some(watch);
         }
     }
 

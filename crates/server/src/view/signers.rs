@@ -31,7 +31,10 @@ impl View<'_> {
 
     /// A node that no roll call reaches shows no `delay`, and so would say nothing while every payment waits. A device says why itself.
     pub(super) fn alarm_about_silent_devices(&self) -> Option<Alarm> {
-        if self.standing.meets(Needs::LARKSPUR.lately()) || self.replica.is_device() || !self.is_ready_on_larkspur() {
+        if self.standing.meets(Needs::LARKSPUR.lately())
+            || self.replica.is_device()
+            || !self.is_ready_on_larkspur()
+        {
             return None;
         }
         let blocks = self.basalt_blocks_since(&self.header_at_saved_depth(self.counts().accepted)?);
