@@ -30,7 +30,7 @@ These were weighed by argument, and only the last was built.
 
 Eight voters can bring a cold device back in 8 s at no risk, so they get 20 s. We wanted "never while eight can vote", and it fails twice. Four liars that claim to vote beside four honest voters would stop seals for good. And witnesses cannot free a device that already has a floor.
 
-The model then showed the stall that [an earlier test had suspected](checks/attack-the-vouch.md#suspected-and-not-mended). A hidden seal and a recovery seal can share a number and a block, and order the leaders differently. Every device can vote, and a bare quorum never agrees. So a quorum that has offered a block for 40 s takes floors whatever it says of itself. That also ends the stall that four liars could cause beside seven warm devices.
+The model also shows the stall that [an earlier test had suspected](checks/attack-the-vouch.md#suspected-and-not-mended). A hidden seal and a recovery seal can share a number and a block, and order the leaders differently. Every device can vote, and a bare quorum never agrees. So a quorum that has offered a block for 40 s takes floors whatever it says of itself. That also ends the stall that four liars could cause beside seven warm devices.
 
 ## After `--force`
 
@@ -54,7 +54,9 @@ With ten honest devices there is no quorum, so no promise about seals is broken.
 
 `testing/model/src/vouching/progress.rs` has five devices with a quorum of four, one chain and three faults. A fault is a power cut at one device or at all, a lost Basalt server, an old record at a device that prunes, or a forced override. Any seal may stay hidden. From every state it starts every possible quorum, and demands a usual seal within four blocks with no operator. It also demands that a lost quorum leaves the answers and the emergency path, and that floors which meet no further fault end in a seal.
 
-Each of the seven rules that 0.4.0 lacked can be taken out, and the model then fails. It runs no production code, and leaves out locks, forks, liars and time. The simulation's stories in `unfinished_recoveries.rs` tie it to the product. The older model checks that taking [a later twin](twin-seatings.md) is safe.
+It holds in 1,233,196 states, and in 1,664,101 with an election. Each of the eight rules that 0.4.0 lacked can be taken out, and it then fails within 61,000 states. One of them [the model found itself](bugs/recovery-seal-of-a-hidden-seals-block.md). Our first version had no locks at all, and so let warm devices decide one number twice and strand each other, which the product cannot do.
+
+It runs no production code, and leaves out rounds, forks, liars and time. The simulation's stories in `unfinished_recoveries.rs` tie it to the product. The older model checks that taking [a later twin](twin-seatings.md) is safe.
 
 ## Cost
 

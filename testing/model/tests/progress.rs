@@ -29,6 +29,7 @@ fn each_rule_that_the_last_release_lacked_is_needed() {
         (ProgressRule::SameOffer, FIVE, FinishesWhatItBegins),
         (ProgressRule::ForcedRejoin, FIVE, GoesOn),
         (ProgressRule::LaterTwin, ELECTION, GoesOn),
+        (ProgressRule::SameBlock, FIVE, GoesOn),
         (ProgressRule::LastResort, FIVE, GoesOn),
         (ProgressRule::NotKeptIsNoRival, FIVE, GoesOn),
         (ProgressRule::SpentMark, FIVE, KeepsEmergencyPath),

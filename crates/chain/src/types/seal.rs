@@ -165,6 +165,11 @@ impl Statement {
         self.office != self.sitting
     }
 
+    /// Each seal raises the height or the office, so no honest one has a greater number.
+    pub(crate) fn highest_number(&self) -> SealNumber {
+        SealNumber(self.block.height.plus(self.office.0.into()).0)
+    }
+
     /// The epoch of that set.
     pub fn incoming(&self) -> Option<Epoch> {
         self.changes_office().then_some(self.office)

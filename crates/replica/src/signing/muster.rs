@@ -122,12 +122,16 @@ impl Muster {
         let voters = roll.answers.values().chain([own]).filter(votes).count();
         let unheard = roll.at_work.iter().filter(|seat| !roll.answers.contains_key(seat)).count();
         let is_needed = able >= quorum && roll.stopped_for >= SEALS_STOPPED_AFTER;
+        let has_witnesses = voters + unheard >= meets_every_roll_call(chain.federation()).min(quorum);
+        if is_needed && self.needed_since.is_none() && has_witnesses && voters + unheard < quorum {
+            tracing::info!(
+                "too few devices can vote, but enough to bring the others back, so this one takes no floor for now"
+            );
+        }
         self.needed_since = is_needed.then(|| self.needed_since.unwrap_or(now));
         let patience = if voters < able { WITNESSES_AWAITED_FOR } else { VOTERS_AWAITED_FOR };
-        self.needed_since.is_some_and(|since| {
-            voters + unheard < meets_every_roll_call(chain.federation()).min(quorum)
-                || now.since(since).min(roll.stopped_for) >= patience
-        })
+        self.needed_since
+            .is_some_and(|since| !has_witnesses || now.since(since).min(roll.stopped_for) >= patience)
     }
 
     /// Whether this device, in the seat `own`, and the rest of a quorum have lately offered `block`.

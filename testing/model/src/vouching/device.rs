@@ -43,11 +43,13 @@ impl Device {
 
     /// Whether its chain takes `seal`.
     pub(super) fn accepts(&self, tree: &Tree, seal: Seal) -> bool {
+        let is_highest = seal.number == tree.height(seal.block) + seal.office;
+        let renumbers = seal.block == self.last.block && is_highest && !self.runs_release;
         let is_next = || {
             !seal.is_seating
                 && seal.office == self.last.office
                 && seal.number > self.last.number
-                && tree.is_above(seal.block, self.last.block)
+                && (tree.is_above(seal.block, self.last.block) || renumbers)
         };
         let is_later_twin = self.last.is_seating
             && seal.number > self.last.number

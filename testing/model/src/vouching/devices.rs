@@ -235,6 +235,7 @@ impl Devices {
             && (device.floor.is_none() || !self.has(DeviceCondition::NoUsualVotes))
             && device.decision() == (seal.office - u8::from(seal.is_seating), seal.number - 1)
             && self.tree.extends(seal.block, device.last.block)
+            && (seal.is_seating || seal.block != device.last.block)
             && device.accepts(&self.tree, seal)
             && device.lock.is_none_or(|lock| lock == seal)
             && device.remembered().all(|it| !self.tree.are_rivals(it, seal.block))

@@ -2,8 +2,8 @@
 //!
 //! `devices.rs` lets a device take a floor at any time, which is right for safety and hides every way of getting stuck. Here a device takes
 //! one only by the rule in `replica/src/signing/muster.rs`. Machines lose power, Basalt or their headers, seals stay hidden, and an
-//! operator forces an override whenever it can. There is one chain, so a block is its height, and nobody lies. Locks are left out, which
-//! only lets more seals be made.
+//! operator forces an override whenever it can. There is one chain, so a block is its height, and nobody lies. In place of locks, a
+//! number that has been decided as usual can only be decided the same way again.
 
 use super::outcome::{Outcome, Promise, System, search};
 
@@ -21,6 +21,8 @@ pub enum ProgressRule {
     ForcedRejoin,
     /// A later twin of the last seal takes its place.
     LaterTwin,
+    /// So does a recovery seal of the last seal's own block.
+    SameBlock,
     /// A quorum takes floors in the end, even if each says that it can vote.
     LastResort,
     /// A final block whose header a device lacks is no rival.
@@ -85,6 +87,8 @@ pub(super) struct World {
     /// Sorted, since they are alike.
     devices: Vec<Device>,
     deep: u8,
+    /// The last usual seal that was signed.
+    decided: Option<Seal>,
     faults_left: u8,
     /// Whether a fault has struck while some device had a floor.
     is_disturbed: bool,
@@ -153,14 +157,17 @@ impl Progress {
         Seal { is_seated, number: block + u8::from(is_seated), block, is_seating, is_recovery: true }
     }
 
-    fn usual_seal(&self, last: Seal, block: u8) -> Seal {
+    fn usual_seal(&self, world: &World, last: Seal) -> Seal {
         let (is_seated, is_seating) = (self.has_election, self.has_election && !last.is_seated);
-        Seal { is_seated, number: last.number + 1, block, is_seating, is_recovery: false }
+        let new =
+            Seal { is_seated, number: last.number + 1, block: world.deep, is_seating, is_recovery: false };
+        world.decided.filter(|it| (it.number, it.is_seating) == (new.number, is_seating)).unwrap_or(new)
     }
 
     /// A peer brings the seating along with a later seal.
     fn accepts(&self, Device { last, .. }: &Device, seal: Seal) -> bool {
-        let is_next = seal.number > last.number && seal.block > last.block;
+        let renumbers = seal.block == last.block && seal.is_recovery && self.has(ProgressRule::SameBlock);
+        let is_next = seal.number > last.number && (seal.block > last.block || renumbers);
         let is_later_twin = self.has(ProgressRule::LaterTwin)
             && last.is_seating
             && seal.number > last.number
@@ -258,14 +265,16 @@ impl Progress {
         let has_quorum = |signs: &dyn Fn(&Device) -> bool| {
             signs(device) && world.running().filter(|it| signs(it)).count() >= self.quorum()
         };
-        let votes = |it: &Device| it.can_vote() && it.last == device.last && it.stuck_at.is_none();
+        let votes = |it: &Device| {
+            it.can_vote() && it.last == device.last && it.stuck_at.is_none_or(|at| at == world.deep)
+        };
         let signs = |it: &Device| {
             Self::may_recover(world, it)
                 && (it.floor, it.last.is_seated) == (device.floor, device.last.is_seated)
         };
         [
             (world.deep > device.last.block && has_quorum(&votes))
-                .then(|| self.usual_seal(device.last, world.deep)),
+                .then(|| self.usual_seal(world, device.last)),
             device.floor.filter(|_| has_quorum(&signs)).map(|floor| self.recovery_seal(device, floor)),
         ]
     }
@@ -309,7 +318,7 @@ impl Progress {
             }
             let Some(seal) = made(&world, 0).or(made(&world, 1)) else { return false };
             Self::apply_to_all(&mut world, |_, it| self.learn(it, seal));
-            is_wanted(seal)
+            seal.block == world.deep && is_wanted(seal)
         })
     }
 
@@ -356,7 +365,7 @@ impl System for Progress {
 
     fn start(&self) -> World {
         let devices = vec![Device::default(); self.federation.0];
-        World { devices, deep: 1, faults_left: self.faults, is_disturbed: false }
+        World { devices, deep: 1, decided: None, faults_left: self.faults, is_disturbed: false }
     }
 
     fn steps(&self, world: &World, next: &mut Vec<(Step, World)>) {
@@ -374,7 +383,11 @@ impl System for Progress {
             push(Step::TakeFloor, self.take_floor(world, device, has_waited));
             // This device assembles it, and the others may never hear of it.
             for seal in self.seals(world, &device).into_iter().flatten() {
-                push(Step::Seal(seal), self.learn(device, seal));
+                let decided = if seal.is_recovery { world.decided } else { Some(seal) };
+                next.push((
+                    Step::Seal(seal),
+                    World { decided, ..world.with(place, self.learn(device, seal)) },
+                ));
             }
         }
         if world.deep < self.blocks {

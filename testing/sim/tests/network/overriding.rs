@@ -221,6 +221,7 @@ fn an_override_that_waits_outlasts_a_restart_but_neither_a_reboot_nor_its_own_ef
         height: chain(cluster, host).tip().height.plus(900),
     });
     let order_after = |cluster: &mut Cluster, stop: fn(&mut Cluster, HostId)| {
+        cluster.call(host, |it, _| it.sync().unwrap());
         stop(cluster, host);
         cluster.start(host);
         standing(cluster, host).1.order().cloned()
