@@ -24,7 +24,7 @@ Six fields made up a device's state, and nobody had listed their combinations. T
 | Count only equal newest offers | At 150 ms a block, two devices seldom have the same newest block for a whole round trip. |
 | **Each device announces its block, and takes the highest that a quorum has announced in the last 2 s** | All see the same offers, so all take the same floor. It needs one unsigned message, which 0.4.0 skips. |
 
-These were weighed by argument, and only the last was built.
+These were weighed by argument, and only the last was built. At first a device counted its own offer at once. On real processes, one with an uplink of 700 ms then had its floor that long before the others could know of its offer. It now waits until their answers show that they have heard it.
 
 ## When
 

@@ -85,6 +85,15 @@ impl Footing {
     }
 }
 
+/// Another device's verified answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Reply {
+    /// What it says.
+    pub footing: Footing,
+    /// When the question left, on the steady clock.
+    pub asked_at: Millis,
+}
+
 /// What a device has asked the others about their floors, and what they have answered.
 #[derive(Default)]
 pub(crate) struct Floors {
@@ -93,7 +102,7 @@ pub(crate) struct Floors {
     /// Oldest first. None is older than a lease.
     polls: VecDeque<Poll>,
     /// The last answer of each other seat, and when it came.
-    answers: BTreeMap<u8, (Millis, Footing)>,
+    answers: BTreeMap<u8, (Millis, Reply)>,
     /// The newest floor that a quorum had at one moment, with the epoch that was sitting.
     pub(crate) agreed: Option<(Epoch, BlockId)>,
     /// This device's vote for that.
@@ -128,7 +137,7 @@ impl Floors {
         let Some(poll) = self.polls.iter_mut().find(|it| it.own.challenge == footing.challenge) else {
             return;
         };
-        self.answers.insert(seat, (now, footing));
+        self.answers.insert(seat, (now, Reply { footing, asked_at: poll.asked_at }));
         let (sitting, _) = poll.own.seal;
         if let Some(floor) = poll.own.floor
             && (footing.seal.0, footing.floor) == (sitting, Some(floor))
@@ -140,7 +149,7 @@ impl Floors {
     }
 
     /// The last answers of the other devices that run, by seat.
-    pub(crate) fn others(&self) -> impl ExactSizeIterator<Item = (u8, Footing)> {
-        self.answers.iter().map(|(&seat, &(_, footing))| (seat, footing))
+    pub(crate) fn others(&self) -> impl ExactSizeIterator<Item = (u8, Reply)> {
+        self.answers.iter().map(|(&seat, &(_, reply))| (seat, reply))
     }
 }

@@ -6,7 +6,7 @@ use chain::{Chain, Statement};
 use primitives::{BlockId, Digest, Key, Millis};
 
 use crate::floor::{
-    Floors, Footing, RECOVERY_ROUND, SignedFooting, is_floor_over, is_past, recovery_statement,
+    Floors, Footing, RECOVERY_ROUND, Reply, SignedFooting, is_floor_over, is_past, recovery_statement,
 };
 use crate::hot_key::Term;
 use crate::meter::Purpose;
@@ -125,7 +125,7 @@ impl Signer {
     }
 
     /// The last answers of the other devices that offer a floor, by seat.
-    pub fn footings(&self) -> BTreeMap<u8, Footing> {
+    pub fn footings(&self) -> BTreeMap<u8, Reply> {
         self.lock().state.floors.others().collect()
     }
 

@@ -63,7 +63,9 @@ mod work;
 
 pub use absence::{Absence, CONFIRM_COMMAND, OVERRIDE_COMMAND, Obstacle, Remedy};
 pub use canvass::Shortfall;
-pub use floor::{ANSWER_MAX_AGE, Footing, RECOVERY_ROUND, SignedFooting, is_floor_over, recovery_statement};
+pub use floor::{
+    ANSWER_MAX_AGE, Footing, RECOVERY_ROUND, Reply, SignedFooting, is_floor_over, recovery_statement,
+};
 pub use frontier::Frontier;
 pub use hot_key::{Certificate, Start};
 pub use marks::Marks;

@@ -123,9 +123,10 @@ impl Flooring {
         if is_due {
             self.ask_at = now.steady + FLOOR_INTERVAL;
             if let Some(challenge) = signer.ask_floors(&cx.chain, now.steady) {
-                self.offered
-                    .iter()
-                    .for_each(|&it| cx.outbox.send(cx.peers.devices(), &Direct::OfferFloor(it)));
+                if let Some((seat, offered)) = cx.keys.device().zip(self.offered) {
+                    self.muster.hear_offer(seat, offered, now.steady);
+                    cx.outbox.send(cx.peers.devices(), &Direct::OfferFloor(offered));
+                }
                 cx.outbox.send(cx.peers.devices(), &Direct::AskFloors(challenge));
             }
         }
@@ -177,8 +178,7 @@ impl Flooring {
         let before = self.offered;
         self.offered = signer.offer_floor(chain, voter.best_floor(&world, |it| is_fit(&self.muster, it)));
         let own = keys.device().zip(signer.footing(chain, Digest([0; 32])));
-        let Some(((seat, own), offered)) = own.zip(self.offered) else { return self.muster.rest() };
-        self.muster.hear_offer(seat, offered, now.steady);
+        let Some((seat, own)) = own.filter(|_| self.offered.is_some()) else { return self.muster.rest() };
         if !self.muster.is_due(chain, &own, &roll, now.steady) {
             return;
         }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chain::{Chain, Relation};
 use primitives::{BlockId, Millis};
-use signer::{ANSWER_MAX_AGE, Footing, is_floor_over, meets_every_roll_call};
+use signer::{ANSWER_MAX_AGE, Footing, Reply, is_floor_over, meets_every_roll_call};
 
 use crate::context::Context;
 use crate::hindrance::Hindrance;
@@ -25,11 +25,17 @@ const OFFERS_PER_SEAT: usize = 16;
 /// All times here are steady times.
 #[derive(Default)]
 pub(crate) struct Muster {
-    /// By seat, this device's own included. Each has the time at which it was last made, and the newest comes first.
-    offers: BTreeMap<u8, VecDeque<(BlockId, Millis)>>,
+    /// By seat, this device's own included. The newest comes first.
+    offers: BTreeMap<u8, VecDeque<Offer>>,
     /// Since when a quorum has answered while seals have stopped.
     needed_since: Option<Millis>,
     attempt: Option<Attempt>,
+}
+
+struct Offer {
+    block: BlockId,
+    first_at: Millis,
+    last_at: Millis,
 }
 
 /// A recovery in which this device has taken a floor.
@@ -44,7 +50,7 @@ struct Attempt {
 /// What the other devices have lately shown.
 pub(crate) struct Roll {
     /// The verified answers about their floors, by seat.
-    answers: BTreeMap<u8, Footing>,
+    answers: BTreeMap<u8, Reply>,
     /// The seats that show no reason why they could not vote.
     at_work: BTreeSet<u8>,
     /// Those that say that they have lost Basalt.
@@ -73,8 +79,8 @@ impl Roll {
 impl Muster {
     pub(crate) fn hear_offer(&mut self, seat: u8, block: BlockId, now: Millis) {
         let offers = self.offers.entry(seat).or_default();
-        offers.retain(|&(it, _)| it != block);
-        offers.push_front((block, now));
+        let earlier = offers.iter().position(|it| it.block == block).and_then(|place| offers.remove(place));
+        offers.push_front(Offer { block, first_at: earlier.map_or(now, |it| it.first_at), last_at: now });
         offers.truncate(OFFERS_PER_SEAT);
     }
 
@@ -86,7 +92,7 @@ impl Muster {
     /// Forgets what is old, and notes what has become of this device's `floor`.
     pub(crate) fn follow(&mut self, chain: &Chain, floor: Option<BlockId>, roll: &Roll, now: Millis) {
         self.offers.retain(|_, offers| {
-            offers.retain(|&(_, at)| now < at + ANSWER_MAX_AGE);
+            offers.retain(|it| now < it.last_at + ANSWER_MAX_AGE);
             !offers.is_empty()
         });
         self.attempt = match floor {
@@ -119,7 +125,7 @@ impl Muster {
         let (quorum, able) = (chain.federation().threshold(), roll.answers.len() + 1);
         let votes =
             |it: &&Footing| it.can_vote && (roll.stopped_for < LAGGARDS_EXPECTED_FOR || it.seal >= own.seal);
-        let voters = roll.answers.values().chain([own]).filter(votes).count();
+        let voters = roll.answers.values().map(|it| &it.footing).chain([own]).filter(votes).count();
         let unheard = roll.at_work.iter().filter(|seat| !roll.answers.contains_key(seat)).count();
         let is_needed = able >= quorum && roll.stopped_for >= SEALS_STOPPED_AFTER;
         let has_witnesses = voters + unheard >= meets_every_roll_call(chain.federation()).min(quorum);
@@ -134,14 +140,17 @@ impl Muster {
             .is_some_and(|since| !has_witnesses || now.since(since).min(roll.stopped_for) >= patience)
     }
 
-    /// Whether this device, in the seat `own`, and the rest of a quorum have lately offered `block`.
+    /// Whether the rest of a quorum have lately offered `block`, and have heard this device, in the seat `own`, offer it. One whose
+    /// messages arrive late, or never, would otherwise take a floor alone.
     ///
     /// A device of release 0.4.0 answers without an offer. It counts for any block, unless it has lost Basalt.
     pub(crate) fn is_offered(&self, chain: &Chain, own: u8, roll: &Roll, block: BlockId) -> bool {
-        let has_offered = |seat| Some(self.offers.get(seat)?.iter().any(|&(it, _)| it == block));
-        let others = roll.answers.iter().filter(|(seat, answer)| {
-            answer.floor == Some(block) || has_offered(*seat).unwrap_or(!roll.without_basalt.contains(seat))
+        let offer_of = |seat| Some(self.offers.get(seat)?.iter().find(|it| it.block == block));
+        let Some(own) = offer_of(&own).flatten() else { return false };
+        let others = roll.answers.iter().filter(|(seat, reply)| {
+            let offers = offer_of(*seat).map_or(!roll.without_basalt.contains(seat), |it| it.is_some());
+            reply.footing.floor == Some(block) || (offers && reply.asked_at >= own.first_at)
         });
-        has_offered(&own) == Some(true) && others.count() + 1 >= chain.federation().threshold()
+        others.count() + 1 >= chain.federation().threshold()
     }
 }
