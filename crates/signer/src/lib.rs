@@ -83,7 +83,7 @@ pub use rounds::Awaited;
 pub use sign_state::{Decision, SignState};
 pub use signer::Signer;
 pub use spending::Permitted;
-pub use storage::{Medium, Storage, only_pauses};
+pub use storage::{Medium, Storage, holds_a_pause, only_pauses, with_a_pause};
 pub use sworn::Sworn;
 pub use testimony::Testimony;
 pub use votes::{Candidate, Forged, Lock, Phase, Polka, Proposal, Vote};

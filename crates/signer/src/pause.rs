@@ -90,6 +90,17 @@ impl Pauses {
         self.ended.truncate(REMEMBERED);
     }
 
+    /// Starts a new pause in place of any other, while no process runs. The next one cuts it to three days, and no date ends it.
+    pub(crate) fn order(&mut self, id: u64) {
+        self.end();
+        let far_off = Millis(u64::MAX / 4);
+        self.current = Some(Pause { id, until: far_off, left: far_off });
+    }
+
+    pub(crate) fn holds(&self) -> bool {
+        self.current.is_some()
+    }
+
     /// Ends the pause, if there is one, in every copy that ever meets this one.
     pub(crate) fn end(&mut self) {
         if let Some(pause) = self.current.take() {

@@ -164,6 +164,26 @@ pub fn only_pauses<'a>(anchors: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
     merged.map(|record| cold_anchor(&record, None)).unwrap_or_default()
 }
 
+/// One `copy` of a stopped signer's record with a new pause, which must have the same `id` in each. `None` if the copy is unreadable or of
+/// another `network`, or is empty and that is unknown.
+pub fn with_a_pause(copy: &[u8], network: Option<GenesisHash>, id: u64) -> Option<Vec<u8>> {
+    let (orders, rest) = split_orders(copy);
+    let (mut record, tips) = if rest.is_empty() {
+        (Record::blank(network?), None)
+    } else {
+        Record::decode_with_tips(rest).ok()?
+    };
+    record.pauses.order(id);
+    network
+        .is_none_or(|it| it == record.network)
+        .then(|| join_orders(&orders, record.encode_with(tips.as_ref())))
+}
+
+/// Whether that `copy` holds a pause.
+pub fn holds_a_pause(copy: &[u8]) -> bool {
+    Record::decode(copy).is_ok_and(|it| it.pauses.holds())
+}
+
 /// Neither copy outlasts the process.
 impl Default for Storage {
     fn default() -> Self {

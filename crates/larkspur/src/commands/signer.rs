@@ -47,15 +47,20 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn order_stopped(signer: &StoppedSigner, Args { command, output, .. }: &Args) -> anyhow::Result<ExitCode> {
-    if let Command::Pause = command {
-        signer.pause()?;
-    }
+    let is_only_on_disk = matches!(command, Command::Pause) && !signer.pause()?;
     if matches!(command, Command::Resume) || !signer.will_pause()? {
         let advice = "Start it, and run this again. `larkspur signer pause` works while it is stopped.";
         return Err(advise("the signer is not running", advice).into());
     }
-    let sentence = "The signer is not running. It will be paused for three days from its next start, before it signs anything.";
-    output.show(&json!({"pauses_at_start": true}), &[("", sentence.into())]).map(|()| ExitCode::SUCCESS)
+    let mut sentence = match command {
+        Command::Pause => "The signer is not running. It will be paused for three days from its next start, before it signs anything.",
+        _ => "The signer is not running. It will be paused from its next start, before it signs anything.",
+    }
+    .to_owned();
+    if is_only_on_disk {
+        sentence += " It has no anchor, so pause it again if you wipe or restore its data directory.";
+    }
+    output.show(&json!({"pauses_at_start": true}), &[("", sentence)]).map(|()| ExitCode::SUCCESS)
 }
 
 async fn call(Args { command, data_dir, node, output }: &Args) -> anyhow::Result<ExitCode> {

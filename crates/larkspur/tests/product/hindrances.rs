@@ -148,3 +148,29 @@ async fn a_signer_that_is_paused_while_it_is_stopped_starts_paused_and_only_once
     network.kill("device-1");
     assert!(!is_paused_after_a_start(&mut network).await);
 }
+
+#[tokio::test]
+async fn the_pause_of_a_stopped_signer_outlasts_the_loss_of_either_its_directory_or_its_anchor() {
+    for (signer, is_wiped) in
+        [("device-1", true), ("producer-1", true), ("device-1", false), ("producer-1", false)]
+    {
+        let mut network = Network::founded().await;
+        network.start(signer);
+        network.until(signer, "it runs", |_| true).await;
+        network.kill(signer);
+
+        order(&network, signer, "pause").await;
+        assert!(!network.path(signer).join("pause-at-start").exists(), "older releases read only the record");
+        if is_wiped {
+            std::fs::remove_dir_all(network.path(signer)).unwrap()
+        } else {
+            network.clear_memory()
+        }
+        network.start(signer);
+
+        network.until(signer, "it runs", |_| true).await;
+        let at = network.operator_url(signer);
+        let pause = network.run(&["signer", "status", "--node", &at, "--data-dir", signer]).await.unwrap();
+        assert!((1..=3 * 86_400).contains(&pause["seconds_left"].as_u64().unwrap()), "{pause}");
+    }
+}

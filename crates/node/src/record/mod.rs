@@ -40,7 +40,11 @@ pub(crate) fn open(
     open_in(&config.data_dir, || {
         let memory = Memory::of(config);
         match Anchor::open(&memory, network, keys) {
-            Ok(anchor) => Ok((Box::new(anchor), None)),
+            Ok(anchor) => {
+                let paths = keys.iter().map(|&key| memory.anchor_of(key, network));
+                stopped::leave_signpost(&config.data_dir, network, paths);
+                Ok((Box::new(anchor), None))
+            }
             Err(AnchorError::InUse(path)) => Err(Error::KeyInUse(path)),
             Err(why) => {
                 let message = why.to_string();
