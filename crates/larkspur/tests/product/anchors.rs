@@ -84,6 +84,8 @@ async fn after_such_a_power_cut_a_node_that_is_no_device_says_why_a_withdrawal_w
 
     for device in &NODES[..4] {
         network.until(device, "what to run", says(COMMAND)).await;
+    }
+    for device in &NODES[..3] {
         confirm(&network, &network.operator_url(device), device).await.unwrap();
     }
     network.until(watcher, "it is paid", |it| it.withdrawals.paid == 1 && it.alarms.is_empty()).await;
