@@ -31,6 +31,8 @@ pub struct Absence {
     pub is_cold: bool,
     /// Whether its disk has a record that its operator could confirm.
     pub has_record: bool,
+    /// Whether enough other devices may have records to bring it back.
+    pub may_others_confirm: bool,
     /// Whether it knows of no final block.
     pub is_network_new: bool,
     /// Whether it has waited for a while, and too few devices are left for it to get on by itself.
@@ -78,6 +80,8 @@ pub enum Obstacle {
 pub enum Remedy {
     /// It risks nothing if the disk is intact.
     ConfirmDisk,
+    /// The same, at other devices, which then bring this one back.
+    ConfirmOtherDisks,
     /// The override that does without nothing.
     Override,
     /// The same, before the first seal.
@@ -92,6 +96,7 @@ impl Absence {
         self.needs_operator.then_some(match (self.is_cold, self.wait) {
             (true, _) if self.has_record => Remedy::ConfirmDisk,
             (true, _) if self.is_network_new => Remedy::FoundAnew,
+            (true, _) if self.may_others_confirm => Remedy::ConfirmOtherDisks,
             (false, Wait::Floor(_)) => Remedy::Force,
             _ => Remedy::Override,
         })
@@ -105,6 +110,10 @@ impl fmt::Display for Remedy {
             Self::ConfirmDisk => write!(
                 f,
                 ", and its disk has not been restored or replaced since it was last warm, run `{CONFIRM_COMMAND}`"
+            ),
+            Self::ConfirmOtherDisks => write!(
+                f,
+                ", have the operators of the devices whose disks are intact run `{CONFIRM_COMMAND}`"
             ),
             Self::Override => write!(
                 f,
@@ -165,10 +174,19 @@ impl Signer {
             recovering.is_some_and(|it| it >= chain.federation().threshold() || state.offered().is_none());
         let is_stranded = |block| is_stranded(chain, block);
         let is_overdue = state.seals_stopped_for(now) >= LONGEST_WAIT;
+        let new_disks: Vec<u8> = seats_where(&|device| {
+            if *device == own {
+                !has_record
+            } else {
+                state.answers.of(device).is_some_and(|it| !it.testimony.has_record)
+            }
+        });
         Some(Absence {
             wait,
             is_cold,
             has_record,
+            may_others_confirm: chain.federation().devices().len() - new_disks.len()
+                >= state.witnesses_needed(chain),
             is_network_new: chain.sealed().height == Height::ZERO,
             needs_operator: now >= needs_operator_at(state, chain, own, wait, is_able && !is_overdue),
             members: state.shortfall(chain),
@@ -186,13 +204,7 @@ impl Signer {
             },
             is_vouched: state.stage.bound().is_some() || state.stage == Stage::Passed,
             unheard: seats_where(&|device| state.is_unheard(chain, own, device)),
-            new_disks: seats_where(&|device| {
-                if *device == own {
-                    !has_record
-                } else {
-                    state.answers.of(device).is_some_and(|it| !it.testimony.has_record)
-                }
-            }),
+            new_disks,
         })
     }
 }

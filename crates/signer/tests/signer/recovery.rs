@@ -472,9 +472,9 @@ fn a_founder_that_discards_its_record_waits_for_its_old_words_like_any_other_dev
 
 #[test]
 fn each_status_names_one_command_and_only_the_last_resort_waives_a_safeguard() {
-    let remedy = |bench: &mut Bench| {
+    let remedy = |bench: &mut Bench, wiped: usize| {
         bench.now += Millis(100_000);
-        bench.step();
+        bench.hear(1..=wiped, &Testimony { is_warm: false, has_record: false, ..bench.witness() });
         let absence = bench.signer.absence(&bench.chain, bench.now).unwrap();
         let text = absence.to_string();
         assert_eq!(text.matches("`larkspur ").count(), 1, "{text}");
@@ -483,16 +483,17 @@ fn each_status_names_one_command_and_only_the_last_resort_waives_a_safeguard() {
         absence.remedy().unwrap()
     };
     let mut bench = Bench::cold();
-    assert_eq!(remedy(&mut bench), Remedy::FoundAnew);
+    assert_eq!(remedy(&mut bench, 0), Remedy::FoundAnew);
     bench.seal();
-    assert_eq!(remedy(&mut bench), Remedy::Override);
+    assert_eq!(remedy(&mut bench, 6), Remedy::ConfirmOtherDisks);
+    assert_eq!(remedy(&mut bench, 7), Remedy::Override);
 
     bench.signer.vouch_for(bench.chain.sealed());
     bench.step();
     bench.network.grow(&mut bench.chain, [0]);
     bench.signer.take_floor(&bench.chain, bench.chain.deep());
     bench.step();
-    assert_eq!(remedy(&mut bench), Remedy::Force);
+    assert_eq!(remedy(&mut bench, 0), Remedy::Force);
     bench.reboot();
-    assert_eq!(remedy(&mut bench), Remedy::ConfirmDisk);
+    assert_eq!(remedy(&mut bench, 0), Remedy::ConfirmDisk);
 }
