@@ -1,6 +1,6 @@
 # Deposits and a sweep were late after deep reorgs and an emergency
 
-This is open, and its cause is not known. We found it after the code of release 0.4.0 was frozen.
+Three of its four causes are mended, and [the last section](#the-causes) has them. We found it after the code of release 0.4.0 was frozen.
 
 `larkspur sim --seeds 30420000..30420400` ran for five minutes at 687ac52a. Of the 117 seeds that ended, five had work left when the calm was over. The same five fail at 4faedb80.
 
@@ -18,3 +18,18 @@ We played all five again with a build that prints that, and that allows more cal
 We have not found out why it is late, and have left the judge's limit as it was.
 
 CI's 80 seeds of version 3 pass, and 45 other new ones had no failure of this kind. So we do not know the rate well. Two of the five are kept as expected failures.
+
+## The causes
+
+An independent test traced all five seeds in release 0.4.0. **"Neither stuck nor wrong" was false:** one deposit was stuck, and its seed passed only because the judge stops asking once a set has retired.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 30420177 | A reorg left one forward behind another. | [The later one is moved](../chained-forwards.md). |
+| 30420005 | A coordinator went round a saboteur by a one-key leaf. The other devices priced its joint forward for the key path, and called it wasteful for as long as too few had asked. | A joint forward may pay for the aggregate keys that sign it, as any other may. A hostile device can thus add up to 290 vB for each input at the market's rate, within the deposits' limits. |
+| 30420162 | A batch of dust was funded for one input by the script, although a retired set leaves four connectors. | Under version 4 of the rules it is funded for up to four. |
+| 30420140, 30420150 | The harness begins its last calm while slow hosts still read Basalt again. | Not changed. |
+
+Version 4 draws every seed anew, so the two expected failures no longer showed their harm. Each gave way to a test of its cause, which fails without the fix: `a_deposit_neither_waits_nor_pays_for_a_later_forward_…` and `the_connectors_of_a_retired_set_go_in_one_sweep_…`. The joint forward has `a_higher_limit_pays_for_the_keys_by_which_a_joint_forward_goes_round_a_saboteur`.
+
+Still to do: the judge should keep a deposit due once it has been due. Seed 30520200 of release 0.4.0, in which a deposit was due for 35 blocks and never proposed, was not traced. Nor was 30520165 mended, in which connectors at 1 sat/vB got fee outputs too small for the script.

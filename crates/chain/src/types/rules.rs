@@ -145,6 +145,11 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
+    /// Whether a batch of dust is funded for as many inputs by the script as a set has connectors, and not only for one.
+    pub fn funds_all_retired_connectors(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
     pub fn requires_annex(self) -> bool {
         self.includes(Self::THIRD)

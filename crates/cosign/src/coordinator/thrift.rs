@@ -327,6 +327,9 @@ fn is_costly_joint(cx: &Context, view: &View, mempool: &MempoolView, terms: &Ter
         |set| Some((set, Unresponsive::default().spend_paths(cx, set, view.open_tiers(set), &[])?.cheapest));
     let overpays = |(first, second)| {
         let size = joint::size_by(first, second, Load::of(view, from.epoch(), &spend.deposits));
+        // Like any other forward, it may pay for the aggregate keys that sign it. Only its coordinator may know of a saboteur.
+        let size =
+            if matches!(spend.spend_path, SpendPath::Script { .. }) { size } else { size.max(spend.size) };
         spend.fee > need::for_forward(view, mempool, spend, size, &Ages::default())
     };
     spend.deposits.iter().any(|it| charge > it.affordable_above_market())

@@ -49,6 +49,22 @@ fn a_set_has_four_connectors_from_genesis_or_its_handover_and_loses_them_togethe
 }
 
 #[test]
+fn the_connectors_of_a_retired_set_go_in_one_sweep_although_only_the_script_is_left() {
+    let mut bench = lasting();
+    for _ in 0..FORWARDING_SETS {
+        bench.hand_over();
+        finish(&mut bench);
+    }
+    assert_eq!((bench.connectors(0).len(), bench.coins_at(0)), (0, vec![CONNECTOR.0; 4]));
+
+    bench.stall_every_session();
+    bench.elect();
+    mine_slowly(&mut bench, 7);
+
+    assert_eq!(bench.coins_at(0), [] as [u64; 0]);
+}
+
+#[test]
 fn the_payout_that_posts_the_third_rules_fills_up_every_set_that_forwards() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     amend_the_rules(&mut bench, Rules::THIRD);

@@ -382,6 +382,19 @@ fn a_payment_that_could_just_pay_for_its_own_sets_forward_can_pay_for_a_joint_on
     assert!(bench.ledger.confirmed(&deposit.outpoint).is_none());
 }
 
+/// The other devices would have to ask for the same before they believed in a saboteur.
+#[test]
+fn a_higher_limit_pays_for_the_keys_by_which_a_joint_forward_goes_round_a_saboteur() {
+    let mut bench = with_an_empty_reserve(1);
+    (bench.garbled, bench.mute) = (devices([3]), devices(0..14));
+    let terms = vault::AddressTerms::numbered(chain::testing::account(1).key(), Sats(256), 0);
+    let deposit = crate::forwarding::pay_to(&mut bench, 0, terms, COIN);
+
+    crate::stale_forwards::mine_slowly(&mut bench, 3);
+
+    assert!(bench.ledger.confirmed(&deposit.outpoint).is_none());
+}
+
 #[test]
 fn a_payment_to_the_last_set_comes_in_if_only_the_script_is_left() {
     let mut bench = with_an_empty_reserve(1);

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 
 use bitcoin::TxOut;
 use books::baton::SMALLEST_COIN;
-use books::coins::{Address, Holding};
+use books::coins::{Address, Holding, connectors_of_a_set};
 use books::fetches::{unmarked_at_least, unmarked_at_most};
 use books::ledger::Books;
 use chain::Genesis;
@@ -216,9 +216,12 @@ impl<'a> Planner<'a> {
     fn wanted(&self, &Batch { coins, dust, value, round, .. }: &Batch, share: Sats) -> Sats {
         let share = share.min(round.largest_share).max(round.proven);
         // A batch that is worth little, such as a week-old connector, should not have to wait for the signers of the key path.
-        let offer = share.min(value.max(self.by_script(1)));
+        let rules = self.books.rules();
+        let few =
+            if rules.funds_all_retired_connectors() { dust.clamp(1, connectors_of_a_set(rules)) } else { 1 };
+        let offer = share.min(value.max(self.by_script(few)));
         let enough =
-            self.by_script((coins - dust).max(1)) + self.smallest_input_fee().saturating_mul(dust as u64);
+            self.by_script((coins - dust).max(few)) + self.smallest_input_fee().saturating_mul(dust as u64);
         offer.min(enough).clamp(self.by_key_path(coins), self.by_script(coins)).max(round.doubled)
     }
 

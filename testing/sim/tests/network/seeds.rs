@@ -25,15 +25,3 @@ fn a_seed_replays_message_for_message() {
     assert_eq!(first, again);
     assert_ne!(first.fingerprint, other.fingerprint);
 }
-
-#[test]
-#[should_panic(expected = "deposits can pay and are not forwarded")]
-fn every_deposit_is_forwarded_soon_after_the_recovery_from_a_deep_reorg() {
-    sim::run(30_420_177).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "coins are at old addresses")]
-fn every_old_address_is_emptied_soon_after_an_emergency() {
-    sim::run(30_420_162).unwrap();
-}
