@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | 0.1.0 | 4 | [`from_0_1_0`]. Before that, `disk::ReleasedStore` converts its files, and afterwards the signer takes over its votes. |
 //! | 0.2.0 | 5 | [`from_0_2_0`]. The signer reads its record as it is. |
-//! | 0.3.0 | 6 | Nothing: this build only adds tables, so an operator can go back to that release until the rules are amended. |
+//! | 0.3.0, 0.4.0 | 6 | Nothing: this build only adds tables, so an operator can go back to that release until the rules are amended. |
 //!
 //! Old blocks are never rewritten. Each is checked under its own [`chain::Rules`].
 

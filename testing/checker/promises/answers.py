@@ -224,11 +224,12 @@ def none_from_the_past(run):
 def is_laggards_halt(run, upgrades, status):
     """A node on the last release stops at the last block of the old rules, and cannot read the payout that then posts the new ones."""
     upgrades = (line for line in upgrades if line["ms"] < status["sent_ms"])
-    is_old = run.genesis["version"] == 5 and not any(status["node"] in line["processes"] for line in upgrades)
-    last = min((height for height, rules in run.amendments.rules.items() if rules > 2), default=0)
+    known, alarms = {5: (2, {"unknown_rules", "baton_lost"}), 6: (3, {"unknown_rules"})}.get(run.genesis["version"], (0, set()))
+    is_old = known > 0 and not any(status["node"] in line["processes"] for line in upgrades)
+    last = min((height for height, rules in run.amendments.rules.items() if rules > known), default=0)
     # A node and its separate signer reach that block at different moments, and the status mixes what both say.
     is_due = 0 < last and status["tip"] <= last and run.larkspur[last - 1]["produced_ms"] <= status["ms"]
-    return is_old and is_due and set(status["stops_signing"]) <= {"unknown_rules", "baton_lost"}
+    return is_old and is_due and set(status["stops_signing"]) <= alarms
 
 
 def alarms(run):

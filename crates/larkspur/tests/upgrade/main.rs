@@ -60,6 +60,11 @@ async fn every_withdrawal_from_release_0_3_0_is_paid_once_and_in_order() {
     expect_every_withdrawal_to_be_paid(Released::of("0.3.0").await).await;
 }
 
+#[tokio::test]
+async fn every_withdrawal_from_release_0_4_0_is_paid_once_and_in_order() {
+    expect_every_withdrawal_to_be_paid(Released::of("0.4.0").await).await;
+}
+
 async fn expect_every_withdrawal_to_be_paid(mut network: Released) {
     network.upgrade().await;
 
@@ -106,6 +111,11 @@ async fn the_addresses_the_deposits_and_the_feed_of_release_0_2_0_are_kept() {
 #[tokio::test]
 async fn the_addresses_the_deposits_and_the_feed_of_release_0_3_0_are_kept() {
     expect_deposits_to_go_on(Released::of("0.3.0").await).await;
+}
+
+#[tokio::test]
+async fn the_addresses_the_deposits_and_the_feed_of_release_0_4_0_are_kept() {
+    expect_deposits_to_go_on(Released::of("0.4.0").await).await;
 }
 
 async fn expect_deposits_to_go_on(mut network: Released) {

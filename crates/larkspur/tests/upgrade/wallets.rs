@@ -68,6 +68,11 @@ async fn the_open_and_cancelled_payments_in_a_wallet_of_release_0_3_0_stay_so() 
     expect_payments_to_stay_open_or_cancelled(Released::of("0.3.0").await).await;
 }
 
+#[tokio::test]
+async fn the_open_and_cancelled_payments_in_a_wallet_of_release_0_4_0_stay_so() {
+    expect_payments_to_stay_open_or_cancelled(Released::of("0.4.0").await).await;
+}
+
 /// These releases made a payment with a reference by name, and not under a nonce.
 async fn expect_payments_to_stay_open_or_cancelled(mut network: Released) {
     network.upgrade().await;

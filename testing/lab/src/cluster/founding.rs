@@ -38,6 +38,17 @@ pub(crate) struct Founding {
 
 impl Founding {
     pub(crate) fn new(scenario: &Scenario, keyring: Keyring, speed: u32) -> anyhow::Result<Self> {
+        let version = if scenario.from_release { release::GENESIS_OF_0_3_0 } else { chain::CHAIN_VERSION };
+        Self::of_version(version, scenario, keyring, speed)
+    }
+
+    pub(super) fn of_version(
+        version: u32,
+        scenario: &Scenario,
+        keyring: Keyring,
+        speed: u32,
+    ) -> anyhow::Result<Self> {
+        let has_extensions = version >= release::GENESIS_OF_0_4_0;
         let usual = scenario.fee_params();
         let params = Params {
             block_seconds: BLOCK_SECONDS,
@@ -67,7 +78,7 @@ impl Founding {
         let baton = OutPoint::new(block.coinbase().context("an empty block")?.compute_txid(), largest);
 
         let genesis = Genesis {
-            version: if scenario.from_release { release::GENESIS_VERSION } else { chain::CHAIN_VERSION },
+            version,
             name: scenario.name.clone(),
             start_ms: Millis::ZERO,
             speed,
@@ -79,8 +90,8 @@ impl Founding {
             accounts: accounts(scenario, keyring),
             basalt: BasaltStart { height: BasaltHeight::ZERO, block: block.block_hash(), baton },
             extensions: GenesisExtensions {
-                basalt_block_key: (!scenario.from_release).then(|| keyring.basalt_miner().key()),
-                no_consolidation: !scenario.consolidation && !scenario.from_release,
+                basalt_block_key: has_extensions.then(|| keyring.basalt_miner().key()),
+                no_consolidation: !scenario.consolidation && has_extensions,
                 ..Default::default()
             },
         };

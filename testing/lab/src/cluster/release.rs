@@ -1,14 +1,18 @@
-//! What the last release, 0.3.0, can read. It refuses a genesis or a setting that it does not know.
+//! What the releases 0.3.0 and 0.4.0 can read. Each refuses a genesis or a setting that it does not know.
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::Command;
 use std::{fs, io};
 
+use anyhow::Context;
 use node::Config;
 use toml::{Table, Value};
 
-/// The newest version of genesis that it reads, which starts a network under its newest rules.
-pub(super) const GENESIS_VERSION: u32 = 5;
+/// The newest version of genesis that release 0.3.0 reads, which starts a network under its newest rules.
+pub(super) const GENESIS_OF_0_3_0: u32 = 5;
+/// The same for release 0.4.0, which is the first to check a block key and to consolidate.
+pub(super) const GENESIS_OF_0_4_0: u32 = 6;
 
 /// Their override takes only a seal's number. The binaries of release 0.3.0 call themselves 0.2.0.
 pub(crate) const RELEASES_WITHOUT_NAMED_BLOCKS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
@@ -41,6 +45,15 @@ const SECTIONS: &[(&str, &[&str])] = &[
         ],
     ),
 ];
+
+/// The version of genesis with which the release in `binary` founds a network.
+pub(super) fn genesis_version(binary: &Path) -> anyhow::Result<u32> {
+    let said = Command::new(binary)
+        .arg("--version")
+        .output()
+        .with_context(|| format!("running {}", binary.display()))?;
+    Ok(if said.stdout.starts_with(b"larkspur 0.4.0") { GENESIS_OF_0_4_0 } else { GENESIS_OF_0_3_0 })
+}
 
 /// The release accepts a founding mark in a machine's `memory` only if no other user can touch it.
 pub(super) fn make_private(memory: &Path) -> io::Result<()> {

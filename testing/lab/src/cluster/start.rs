@@ -25,7 +25,7 @@ use super::managed::{self, GENESIS_FILE, ManagedNode, Wiring};
 use super::ports::Ports;
 use super::process::Group;
 use super::proxy::Proxy;
-use super::release::RELEASES_WITHOUT_NAMED_BLOCKS;
+use super::release::{RELEASES_WITHOUT_NAMED_BLOCKS, genesis_version};
 use super::running::ACCEPTANCE_LOG;
 use super::service::{DATA_DIR, Program, Service};
 use super::{Cluster, Keyring, NodeBinary, NodeId, Options, Past};
@@ -104,7 +104,13 @@ impl Cluster {
     ) -> anyhow::Result<Self> {
         let dir = prepare(scenario, options)?;
         let keyring = Keyring { seed: options.seed };
-        let Founding { mut genesis, basalt_outputs } = Founding::new(scenario, keyring, options.speed)?;
+        let Founding { mut genesis, basalt_outputs } =
+            match options.release_binary.as_deref().filter(|_| scenario.from_release) {
+                Some(binary) => {
+                    Founding::of_version(genesis_version(binary)?, scenario, keyring, options.speed)?
+                }
+                None => Founding::new(scenario, keyring, options.speed)?,
+            };
         let group = Arc::new(Group::new().context("starting /bin/sh")?);
         let service = |program, name: &str, site| service(&group, program, (&dir, name), site, layout);
         let mut ports = Ports::default();
