@@ -104,13 +104,7 @@ impl Cluster {
     ) -> anyhow::Result<Self> {
         let dir = prepare(scenario, options)?;
         let keyring = Keyring { seed: options.seed };
-        let Founding { mut genesis, basalt_outputs } =
-            match options.release_binary.as_deref().filter(|_| scenario.from_release) {
-                Some(binary) => {
-                    Founding::of_version(genesis_version(binary)?, scenario, keyring, options.speed)?
-                }
-                None => Founding::new(scenario, keyring, options.speed)?,
-            };
+        let Founding { mut genesis, basalt_outputs } = founding(scenario, keyring, options)?;
         let group = Arc::new(Group::new().context("starting /bin/sh")?);
         let service = |program, name: &str, site| service(&group, program, (&dir, name), site, layout);
         let mut ports = Ports::default();
@@ -243,6 +237,14 @@ fn node_program(options: &Options, for_peers: SocketAddr) -> (Program, bool, Opt
         Some(NodeBinary::Daemon(binary)) => {
             (Program { binary: binary.clone(), subcommand: None }, false, Some(for_peers))
         }
+    }
+}
+
+/// A network that starts from a release is founded as that release would.
+fn founding(scenario: &Scenario, keyring: Keyring, options: &Options) -> anyhow::Result<Founding> {
+    match options.release_binary.as_deref().filter(|_| scenario.from_release) {
+        Some(binary) => Founding::of_version(genesis_version(binary)?, scenario, keyring, options.speed),
+        None => Founding::new(scenario, keyring, options.speed),
     }
 }
 
