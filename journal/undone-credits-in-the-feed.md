@@ -36,3 +36,4 @@ A rewind comes before its block's credits, but no cursor lies between `H-0-0` an
 ## What stays open
 
 A credit of a set from before version 3 names no payment, and the feed has no entry for its undoing. Its payments are known only from Basalt blocks that the reorg has removed.
+`the_feed_takes_back_an_undone_credit_of_an_older_set_too` is expected to fail.

@@ -49,6 +49,10 @@ impl Custody {
     }
 
     fn arrival_of(&self, books: &Books, claim: &Claim) -> Option<BasaltHeight> {
+        // Only a claim of the first rules does not say.
+        if claim.arrived_at.is_some() {
+            return claim.arrived_at;
+        }
         let records = &self.tracker.records;
         let deposit = records.shares().of(claim.account, claim.deposit).next()?;
         let mut blocks = records.arrivals(deposit, claim.account).into_iter().map(|it| it.mined);

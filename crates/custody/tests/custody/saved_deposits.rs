@@ -345,6 +345,26 @@ fn the_feed_takes_an_undone_credit_back_so_a_payment_that_replaces_it_counts_onc
 }
 
 #[test]
+#[should_panic(expected = "the feed still counts it")]
+fn the_feed_takes_back_an_undone_credit_of_an_older_set_too() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let fork = bench.ledger.height();
+    pay_to(&mut bench, 0, customer(7), 400_000);
+    mine(&mut bench, 1);
+    seal_offers(&mut bench, shop());
+    save(&mut bench);
+
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.clear_mempool();
+    bench.run(Millis(1_000));
+    bench.save(&[]);
+    bench.run(Millis(2_000));
+
+    assert!(bench.chain.sealed_advance(owner()) > Sats::ZERO);
+    assert_eq!(feed(&bench, shop()).pop().unwrap().amount, Sats::ZERO, "the feed still counts it");
+}
+
+#[test]
 fn a_store_of_release_0_4_0_gets_the_entries_of_its_old_rewinds() {
     let (mut bench, _) = with_an_undone_deposit();
     let (before, store) = (feed(&bench, shop()), MemoryStore::shared());
@@ -380,4 +400,23 @@ fn a_forward_between_two_pages_takes_no_payment_past_the_reader() {
     read.sort();
     assert_eq!(read, payments);
     assert_eq!(listed(&bench, shop(), Payee::Account(owner())).len(), 3, "a new reader gets each once");
+}
+
+#[test]
+fn a_forwarded_deposit_that_nobody_sweeps_is_called_late() {
+    let mut bench = amended();
+    bench.hand_over();
+    crate::recycling::finish(&mut bench);
+    let deposit = pay_to(&mut bench, NEW_SET, customer(7), COIN);
+    mine(&mut bench, 1);
+    bench.unsweepable = Some(Epoch(2));
+    mine(&mut bench, 1);
+    let DepositState::Arrived { output, credit: None, .. } = entry(&bench, shop(), &deposit).unwrap().state
+    else {
+        panic!("it does not wait for a sweep");
+    };
+
+    bench.mine(26);
+
+    assert_eq!(Vec::from_iter(bench.witness().late_sweeps().deposits.keys().copied()), [output]);
 }
