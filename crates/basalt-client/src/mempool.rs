@@ -2,7 +2,7 @@
 //!
 //! It takes one round trip, and one more if a payout or a sweep is pending. A payout with descendants takes a third.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::consensus::encode::deserialize_hex;
@@ -149,6 +149,26 @@ pub(super) async fn spenders(rpc: &Rpc, coins: &[OutPoint]) -> Result<Vec<Option
     // With its index, Core does not answer in the order of the question.
     let spenders = BTreeMap::from_iter(unmined(&spends)?);
     Ok(coins.iter().map(|coin| spenders.get(coin).copied()).collect())
+}
+
+/// Those of `txids` that wait in the mempool and pay less than the market, each with the fees that a replacement must exceed.
+pub(super) async fn stalled(rpc: &Rpc, txids: &BTreeSet<Txid>) -> Result<BTreeMap<Txid, Sats>, Error> {
+    let market = match urgent_rate(rpc).await {
+        Err(Error::NoEstimate(_)) => return Ok(BTreeMap::new()),
+        rate => rate?,
+    };
+    let entries = rpc.batch(txids.iter().map(|txid| ("getmempoolentry", json!([txid]))).collect()).await?;
+    let mut stalled = BTreeMap::new();
+    for (&txid, entry) in txids.iter().zip(entries) {
+        match entry.parse::<Entry>() {
+            Ok(entry) if entry.chunk_rate() < market => {
+                _ = stalled.insert(txid, entry.with_descendants().fee)
+            }
+            Ok(_) | Err(Error::Refused { code: NOT_FOUND, .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(stalled)
 }
 
 /// The coins that the mempool spends, each with its spender.

@@ -1,10 +1,12 @@
 //! Looking up deposits in Basalt's UTXO set and mempool. Nothing here needs a transaction index.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use books::basalt::{BasaltTx, Utxo};
+use primitives::Sats;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::json;
@@ -86,6 +88,14 @@ impl Client {
     /// For each of `outpoints`, the transaction in the mempool that spends it.
     pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
         self.servers.ask(Need::Questions, |server| mempool::spenders(&server.rpc, outpoints)).await
+    }
+
+    /// Those of `txids` that wait in the mempool and pay less than the market, each with the fees that a replacement must exceed.
+    pub async fn stalled(&self, txids: &BTreeSet<Txid>) -> Result<BTreeMap<Txid, Sats>, Error> {
+        if txids.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        self.servers.ask(Need::Questions, |server| mempool::stalled(&server.rpc, txids)).await
     }
 
     /// The outputs of a transaction, or only number `vout`. Some may be spent, and a pruned server leaves those out.

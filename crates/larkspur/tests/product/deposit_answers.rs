@@ -642,6 +642,31 @@ async fn a_reclaim_whose_answer_is_lost_is_not_called_unsent() {
 }
 
 #[tokio::test]
+async fn an_owner_is_told_the_fee_that_replaces_a_spend_which_the_market_has_left_behind() {
+    let network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let ripe = pay(&network, &[(&address(&node, account, Some(Sats(256))).await.script, COIN)]).await;
+    basalt.mine(1_008).await.unwrap();
+    let is_ripe = |all: &Vec<Deposit>| all[0].confirmations >= 1_008;
+    until("the node knows that it is ripe", async || node.deposits(ripe).await.ok().filter(is_ripe)).await;
+    let reclaim = async |rate| network.run(&["wallet", "reclaim", RECIPIENT, "--fee-rate", rate]).await;
+    let advice = async || {
+        answer(async || node.deposits(ripe).await).await.unwrap().remove(0).problem.unwrap().what_to_do
+    };
+    let fee: Sats = from_value(reclaim("20").await.unwrap()[0]["fee"].take()).unwrap();
+    assert!(advice().await.starts_with("Wait."));
+
+    basalt.set_market_rate(60.0.try_into().unwrap()).await.unwrap();
+
+    let (advice, refusal) = (advice().await, reclaim("19").await.unwrap_err());
+    assert!(advice.ends_with(&format!("a fee of over {fee}.")), "{advice}");
+    assert!(
+        refusal.message.contains(&format!("a fee of over {fee}"))
+            && refusal.what_to_do.contains("--fee-rate")
+    );
+}
+
+#[tokio::test]
 async fn a_payment_to_an_address_that_is_still_good_is_forwarded_after_its_node_has_moved_to_a_new_machine() {
     let mut network = with_basalt_paused().await;
     let (node, basalt, account) = (network.client("producer-3"), network.basalt(), network.key("wallet"));

@@ -245,7 +245,7 @@ async fn find(app: &App, quota: &ClientQuota, txid: Txid) -> Result<Vec<Deposit>
     found.await?
 }
 
-/// An owner whose reclaim is in the mempool is told to wait for it, and not to make one.
+/// An owner whose reclaim is in the mempool is told to wait for it, and not to make one. But waiting does not help if the spender is stalled.
 async fn with_pending_reclaims(
     app: &App,
     quota: &ClientQuota,
@@ -260,9 +260,16 @@ async fn with_pending_reclaims(
     }
     quota.owe_for(LOOKUP_COST);
     let outpoints = Vec::from_iter(reclaimable.iter().map(|it| OutPoint::new(it.txid, it.vout)));
-    for (deposit, spender) in reclaimable.into_iter().zip(app.node.basalt.spenders(&outpoints).await?) {
+    let spenders = app.node.basalt.spenders(&outpoints).await?;
+    let stalled = app.node.basalt.stalled(&spenders.iter().flatten().copied().collect()).await?;
+    for (deposit, spender) in reclaimable.into_iter().zip(spenders) {
         if let Some((problem, txid)) = deposit.problem.as_mut().zip(spender) {
-            problem.what_to_do = format!("Wait. Transaction {txid} spends it, and is in Basalt's mempool.");
+            problem.what_to_do = match stalled.get(&txid) {
+                None => format!("Wait. Transaction {txid} spends it, and is in Basalt's mempool."),
+                Some(fee) => format!(
+                    "Transaction {txid} spends it, but pays less than the market, and is mined only once that falls. To replace it, `larkspur wallet reclaim` must pay a fee of over {fee}."
+                ),
+            };
         }
     }
     Ok(deposits)

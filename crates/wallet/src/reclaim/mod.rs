@@ -266,7 +266,10 @@ impl Sender {
 /// An earlier run may have sent a reclaim after all.
 async fn refused(basalt: &basalt_client::Client, utxo: &Utxo, reason: String) -> Attempt {
     match basalt.spenders(&[utxo.outpoint]).await.as_deref() {
-        Ok(&[Some(txid)]) => Attempt::BeingSpent { txid },
+        Ok(&[Some(txid)]) => {
+            let stalled = basalt.stalled(&BTreeSet::from([txid])).await;
+            Attempt::BeingSpent { txid, fee_to_beat: stalled.ok().and_then(|it| it.get(&txid).copied()) }
+        }
         Ok(_) => Attempt::Refused { reason },
         Err(_) => Attempt::Refused {
             reason: format!("{reason}; Basalt did not say whether an earlier reclaim is waiting"),

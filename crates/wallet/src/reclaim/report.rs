@@ -11,6 +11,7 @@ use crate::amount::Amount;
 use crate::output::{Output, advise, roughly};
 
 const SEND_AGAIN: &str = "After the next Basalt block, run the same command again, with the same address. No payment can be reclaimed twice.";
+const OUTBID: &str = "Wait until the market falls and Basalt mines it, or run the same command with a --fee-rate that pays more. No payment can be reclaimed twice.";
 const TRY_LATER: &str = "Run the command again later, unless `larkspur wallet deposits` shows that the payments have been forwarded.";
 
 /// What came of one payment.
@@ -49,6 +50,9 @@ pub(super) enum Attempt {
     /// An earlier reclaim or a forward waits in the mempool, and this one could not replace it.
     BeingSpent {
         txid: Txid,
+        /// Its fees, if it pays less than the market.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        fee_to_beat: Option<Sats>,
     },
     TooEarly {
         blocks_left: u32,
@@ -100,6 +104,12 @@ pub(super) fn report(
             lines.push(format!("some payments may not have been found: {reason}"));
             what_to_do.into()
         }
+        _ if outcomes
+            .iter()
+            .any(|it| matches!(it.result, Attempt::BeingSpent { fee_to_beat: Some(_), .. })) =>
+        {
+            OUTBID.into()
+        }
         _ if is_in_doubt => SEND_AGAIN.into(),
         (_, false, Sats::ZERO) => "Nothing was sent.".into(),
         (_, false, _) => format!("Nothing was sent. {TRY_LATER}"),
@@ -129,8 +139,14 @@ fn line(Outcome { deposit, paid, customer, result }: &Outcome, block_seconds: Op
     let result = match result {
         Attempt::Sent { txid, fee } => format!("is sent back by {txid}, for a fee of {fee}"),
         Attempt::MaybeSent { txid, reason } => format!("may have been sent back by {txid}: {reason}"),
-        Attempt::BeingSpent { txid } => {
-            format!("is already being spent by {txid}, an earlier reclaim or a forward")
+        Attempt::BeingSpent { txid, fee_to_beat } => {
+            let stalled = fee_to_beat.map(|it| {
+                format!(", which pays less than the market, and which only a fee of over {it} replaces")
+            });
+            format!(
+                "is already being spent by {txid}, an earlier reclaim or a forward{}",
+                stalled.unwrap_or_default()
+            )
         }
         Attempt::TooEarly { blocks_left } => {
             let wait =
