@@ -1,4 +1,4 @@
-//! Which payments their owners have taken back, which tells a reclaim from a [theft](crate::spends).
+//! Which payments their owners have taken back, which tells a reclaim from a theft.
 //!
 //! Only the witness shows a reclaim, and blocks are read without their witnesses. So a block that may hold one is fetched again, whole.
 //! The witness names the account and the vault, so a node finds every reclaim, even if it never watched the address.
