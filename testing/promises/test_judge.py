@@ -16,6 +16,7 @@ from acts import upgrading
 from basalt_format import SEATS
 from checks import CHECKS
 from checks.answers import events
+from checks.customers import _undone_entries
 from checks.finality import cold_devices_wait
 from checks.recycles import _signed_in_office, _spans_without_quorum, sweeps_whole
 from cluster import Cluster
@@ -24,6 +25,19 @@ from parts import LANES, PARTS
 HERE = Path(__file__).parent
 TOP = HERE.parent.parent
 NAMED = {name for *_, names in judge.promises() for name in names}
+
+
+class UndoneEntries(unittest.TestCase):
+    def test_the_feed_must_take_back_just_the_credits_that_blocks_have_undone(self):
+        payment = SimpleNamespace(outpoint=("ab", 1), customer=7)
+        block = SimpleNamespace(height=5, undone=[SimpleNamespace(account="a", amount=90, payment=payment)], credits=[])
+        entry = {"cursor": "5-1000000-1", "height": 5, "txid": "ab", "vout": 1, "amount": 0, "undone": {"customer": 7, "amount": 90}}
+
+        def holds(blocks, items):
+            record = SimpleNamespace(blocks=blocks, replies=lambda _: [SimpleNamespace(reply={"items": items})])
+            return all(ok for ok, _ in _undone_entries(record, "a", 6))
+
+        self.assertEqual([holds([block], [entry]), holds([block], []), holds([], [entry])], [True, False, False])
 
 
 class ExitCode(unittest.TestCase):

@@ -55,7 +55,7 @@ def feed_exact(record: Record) -> Iterator[tuple[bool, str]]:
 
 
 def feed_complete(record: Record) -> Iterator[tuple[bool, str]]:
-    """A deposit that was credited before the last cursor has one `saved` entry. Only an undone credit can have more."""
+    """A deposit that was credited before the last cursor has one `saved` entry. Only an undone credit can have more, and the feed takes each back."""
     if not (pages := record.replies(FEED)):
         return
     account, reached = key_of(pages[0].path.split("/")[2]), max(_place(call.reply["cursor"])[0] for call in pages)
@@ -68,6 +68,25 @@ def feed_complete(record: Record) -> Iterator[tuple[bool, str]]:
         if payment.account == account and forward and forward.txid in forwards:
             count = counts[payment.txid]
             yield 1 <= count <= 1 + again[payment.txid], f"{payment.txid}, paid {record.when(payment.t)}, is in the feed {count} times"
+    yield from _undone_entries(record, account, reached)
+
+
+def _undone_entries(record: Record, account: str, reached: int) -> Iterator[tuple[bool, str]]:
+    """Below `reached`, the entries with `undone` are just the named credits that a block has undone and not made again."""
+    due = Counter(
+        (block.height, *credit.payment.outpoint, credit.payment.customer, credit.amount, 0)
+        for block in record.blocks
+        for credit in block.undone
+        if block.height < reached and credit.account == account and credit.payment
+        if not any(again.account == account and again.payment == credit.payment for again in block.credits)
+    )
+    told = Counter(
+        (entry["height"], entry["txid"], entry["vout"], entry["undone"].get("customer"), entry["undone"]["amount"], entry["amount"])
+        for _, entry in _entries(record)
+        if "undone" in entry and entry["height"] < reached
+    )
+    for credit in due | told:
+        yield due[credit] == told[credit], f"blocks have undone {credit} {due[credit]} times, and the feed says so {told[credit]} times"
 
 
 def _unanswered_payment(record: Record, txid: str) -> SimpleNamespace | None:
