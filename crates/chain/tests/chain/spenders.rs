@@ -3,8 +3,8 @@
 use chain::testing::{Network, Setup, account, producer, recipient};
 use chain::{
     Action, CHAIN_VERSION, Chain, DAY_SLOTS, Fits, Genesis, HOUR_SLOTS, MAX_PENDING_OTHERS,
-    MAX_PENDING_PER_ACCOUNT, Obstacle, Once, Params, Reference, Request, RequestError, RequestStatus,
-    Submitted,
+    MAX_PENDING_PER_ACCOUNT, MAX_PENDING_PER_SPENDER, Obstacle, Once, Params, Reference, Request,
+    RequestError, RequestStatus, Submitted,
 };
 use primitives::{Height, Key, Sats, SecretKey, Slot};
 use store::{MemoryStore, Store};
@@ -264,15 +264,23 @@ fn a_thief_cannot_keep_a_reference_with_a_request_that_never_pays() {
 fn a_flood_keeps_neither_the_revocation_nor_another_key_out_of_the_mempool_or_the_next_block() {
     let net = network(30);
     let mut chain = appointed(&net, 100_000_000);
-    let others = MAX_PENDING_OTHERS as u64;
-    let flood = |it| by(&net, 0, it, if it < others { Action::Cancel } else { withdraw(1_000) });
-    (0..MAX_PENDING_PER_ACCOUNT).for_each(|it| _ = chain.submit(flood(it)).unwrap());
-    assert_eq!(chain.submit(flood(MAX_PENDING_PER_ACCOUNT)), Err(RequestError::AccountFull));
+    // One key cannot fill a room, so five more fill that of the cancellations.
+    let (stolen, others) = (10..16, MAX_PENDING_OTHERS as u64);
+    (2..)
+        .zip(stolen.clone())
+        .for_each(|(nonce, it)| _ = chain.submit(appoint(&net, nonce, it, 100_000_000)).unwrap());
+    mine(&net, &mut chain);
+    let flood = |it| match it < others {
+        true => by(&net, 10 + it as usize % 5, it, Action::Cancel),
+        false => by(&net, 15, it, withdraw(1_000)),
+    };
+    (0..6 * MAX_PENDING_PER_SPENDER).for_each(|it| _ = chain.submit(flood(it)).unwrap());
+    assert_eq!(chain.submit(flood(6 * MAX_PENDING_PER_SPENDER)), Err(RequestError::AccountFull));
 
     let honest = [
         by(&net, 1, "rent", withdraw(9_000)),
         sign(&net, NAMED, "wages", withdraw(9_000)),
-        appoint(&net, 2, 2, LIMIT),
+        appoint(&net, 8, 2, LIMIT),
     ];
     honest.iter().for_each(|it| _ = chain.submit(it.clone()).unwrap());
     chain.submit(by(&net, 1, "tax", transfer(9_000))).unwrap();
@@ -282,8 +290,11 @@ fn a_flood_keeps_neither_the_revocation_nor_another_key_out_of_the_mempool_or_th
     let strangers = Request::transfer(net.id(), &account(1), 0, cold(), Sats(1));
     chain.submit(strangers.clone()).unwrap();
 
-    chain.submit(revoke(&net, 0)).unwrap();
-    assert_eq!(mine(&net, &mut chain), [revoke(&net, 0), by(&net, 1, "tax", transfer(9_000)), strangers]);
+    let revocations = Vec::from_iter(stolen.map(|it| revoke(&net, it)));
+    revocations.iter().for_each(|it| _ = chain.submit(it.clone()).unwrap());
+    let block = mine(&net, &mut chain);
+    assert!(revocations.iter().all(|it| block[..6].contains(it)));
+    assert_eq!(block[6..], [by(&net, 1, "tax", transfer(9_000)), strangers]);
     assert_eq!(chain.pending_count(), 0);
 }
 
@@ -385,7 +396,6 @@ fn a_spender_that_signs_for_itself_has_its_own_references_and_spends_only_its_ow
 
 /// A revocation is free, and drops all that its spender has waiting.
 #[test]
-#[should_panic(expected = "8000 requests cost 1100 sat")]
 fn an_account_pays_for_a_flood_that_it_sends_through_its_own_spender() {
     let net = network(30);
     let mut chain = net.chain();
@@ -399,6 +409,7 @@ fn an_account_pays_for_a_flood_that_it_sends_through_its_own_spender() {
     while !mine(&net, &mut chain).is_empty() {}
 
     let cost = before.0 - chain.account(cold()).balance.0;
+    assert_eq!(taken, MAX_PENDING_PER_SPENDER);
     assert!(cost >= taken, "{taken} requests cost {cost} sat");
 }
 
