@@ -12,7 +12,7 @@ use crate::state::tables::{
     BEST, BLOCKS, CANCELLED, FIRST_EXTENDED, HISTORY_AFTER, LATER_PAYMENTS, REFERENCES, REQUESTS, TERMS,
     WATCHES, WATCHES_AND_SIGHTINGS, WITHDRAWALS,
 };
-use crate::state::{first_watched, last_block_left_out};
+use crate::state::{first_watched, last_block_left_out, last_with_doubtful_watches, watches_at};
 use crate::types::Header;
 
 /// A pruning node keeps everything since the newest snapshot with this many Basalt blocks on top, which is two weeks.
@@ -73,14 +73,7 @@ impl Chain {
 
         let guarded = self.sealed_state.elections.get(retired()?).map_or(Epoch::ZERO, |set| set.epoch());
         let first_watched = first_watched(params, guarded).min(left_out.height);
-        // The watches that release 0.3.0 has stored lie only in their blocks.
-        let next = WATCHES_AND_SIGHTINGS.scan(store, &first_watched, 1).pop();
-        let height = match next.filter(|it| WATCHES.get(store, it).is_none()) {
-            Some(needed) => left_out.height.min(needed.minus(1)),
-            None => left_out.height,
-        };
-        let Found(header) = self.header_at(height) else { return None };
-        (height >= oldest).then_some(Horizon { header, first_watched })
+        Some(Horizon { header: left_out, first_watched })
     }
 
     fn oldest_block(&self) -> Option<Height> {
@@ -91,6 +84,13 @@ impl Chain {
     /// Denies nothing about the blocks up to `horizon` from now on, and adds their rows to `sieve`.
     pub fn give_up(&self, horizon: Horizon, sieve: &mut Sieve) {
         let (store, last) = (&*self.store, horizon.header.height);
+        // From now on only these rows tell what those blocks watch.
+        let (doubtful, first) =
+            (last_with_doubtful_watches(store), horizon.first_watched.max(self.first_height()));
+        let heights = WATCHES_AND_SIGHTINGS.from(store, &first).take_while(|&it| it <= last.min(doubtful));
+        for height in Vec::from_iter(heights) {
+            watches_at(store, height, doubtful).inspect(|row| WATCHES.put(store, &height, row));
+        }
         HISTORY_AFTER.put(store, &(), &last.max(self.first_height()));
 
         sieve.below(&BLOCKS, &BlockId { height: last.next(), hash: BlockHash([0; 32]) });

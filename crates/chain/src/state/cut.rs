@@ -13,7 +13,7 @@ use super::accounts;
 use super::advances::{REPAID, UNDONE};
 use super::reference_list;
 use super::snapshot::State;
-use super::tables::{BEST, BLOCKS, FIRST_EXTENDED, WATCHES, WATCHES_AND_SIGHTINGS, WITHDRAWALS};
+use super::tables::{BEST, BLOCKS, COMMITMENTS, FIRST_EXTENDED, WATCHES, WATCHES_AND_SIGHTINGS, WITHDRAWALS};
 use crate::types::{Credit, Genesis, Header, MAX_EPOCHS_AHEAD, Office, Params, Turnout, Watch};
 
 /// The chain as it stood when the last block of an election was sealed. Any thread can read it, and later seals do not change it.
@@ -149,9 +149,9 @@ impl Cut {
         let store = &*self.store;
         let first = first_watched(&self.genesis.params, oldest);
         let heights = WATCHES_AND_SIGHTINGS.from(store, &first).take_while(|&it| it <= self.header.height);
-        let mut is_whole = true;
+        let (doubtful, mut is_whole) = (last_with_doubtful_watches(store), true);
         let rows = heights.filter_map(|height| {
-            let row = watches_at(store, height);
+            let row = watches_at(store, height, doubtful);
             is_whole &= row.is_some();
             let (basalt_height, mut watches) = row?;
             watches.retain(|watch| watch.epoch >= oldest);
@@ -189,9 +189,22 @@ pub(crate) fn first_watched(params: &Params, epoch: Epoch) -> Height {
     params.closing_height(Epoch(epoch.0.saturating_sub(MAX_EPOCHS_AHEAD + 1)))
 }
 
-fn watches_at(store: &dyn Store, height: Height) -> Option<(BasaltHeight, Vec<Watch>)> {
-    WATCHES.get(store, &height).or_else(|| {
+/// Release 0.3.0 may have connected a block up to this height. It never writes [`WATCHES`], so a row there can be missing, or be that
+/// of a block which lost a reorg while the node ran that release. It cannot follow the rules that have snapshots.
+pub(crate) fn last_with_doubtful_watches(store: &dyn Store) -> Height {
+    COMMITMENTS.scan(store, &Height::ZERO, 1).pop().map_or(Height::MAX, |(_, first)| first.block.height)
+}
+
+/// Up to the [`doubtful`](last_with_doubtful_watches) height, the block counts before the row.
+pub(crate) fn watches_at(
+    store: &dyn Store,
+    height: Height,
+    doubtful: Height,
+) -> Option<(BasaltHeight, Vec<Watch>)> {
+    let of_row = || WATCHES.get(store, &height);
+    let of_block = || {
         let block = BLOCKS.get(store, &BEST.get(store, &height)?.id())?;
         Some((block.header.basalt_height, block.body.watches().collect()))
-    })
+    };
+    if height <= doubtful { of_block().or_else(of_row) } else { of_row().or_else(of_block) }
 }

@@ -15,7 +15,7 @@ pub(crate) use accounts::Accounts;
 pub use accounts::{ACCOUNT_ROWS, Account};
 pub use advances::UndoneCredit;
 pub use cut::{Cut, OFFICES_PART, offices_in_snapshot};
-pub(crate) use cut::{first_watched, last_block_left_out};
+pub(crate) use cut::{first_watched, last_block_left_out, last_with_doubtful_watches, watches_at};
 pub use loader::Loader;
 pub(crate) use references::{BestReferences, Searched, UsedReferences};
 pub(crate) use seal_log::SealLog;

@@ -9,9 +9,10 @@ use chain::{
 };
 use primitives::{Digest, Height};
 use snapshot::Commitment;
-use store::SharedStore;
+use store::{SharedStore, Store};
 use vault::Seat;
 
+use crate::watches::watch;
 use crate::{offer, run};
 
 const UNSIGNED: Result<(), BlockError> = Err(BlockError::Invalid(InvalidBlock::UnsignedSnapshot));
@@ -168,4 +169,26 @@ fn no_later_twin_takes_the_place_of_a_seating_that_is_in_a_signed_snapshot() {
 
     assert!(chain.add_seal(later).is_err());
     assert_eq!(chain.offices()[1].block, earlier.block());
+}
+
+/// Release 0.3.0 follows a reorg without touching the rows of watches that this build has written.
+#[test]
+fn the_watches_of_a_block_that_lost_a_reorg_under_the_last_release_are_in_no_snapshot() {
+    let root_if = |has_gone_back: bool| {
+        let net = Network::with(Genesis { version: CHAIN_VERSION, ..Setup::default().genesis() });
+        let store = store::MemoryStore::shared();
+        let mut chain = net.open(store.clone());
+        let action = chain::Action::Watch { watch: watch(0, 1..=1), fee: primitives::Sats(10_000) };
+        chain.submit(chain::Request::sign(net.id(), &chain::testing::account(0), 0, action)).unwrap();
+        net.grow(&mut chain, run(0, 22));
+        let (key, _) = store.scan("chain/watches", &[], 1).pop().unwrap();
+        if has_gone_back {
+            let of_the_loser = (primitives::BasaltHeight::ZERO, vec![watch(0, 2..=2)]);
+            store.put("chain/watches", key, Some(borsh::to_vec(&of_the_loser).unwrap()));
+        }
+        chain.add_seal(net.seal(&chain, chain.tip())).unwrap();
+        root(&mut chain)
+    };
+
+    assert_eq!(root_if(true), root_if(false));
 }
