@@ -61,7 +61,8 @@ impl Subscriber {
             let queue = view.queue();
             let now = stream_position::end(queue.counts);
             // A reader that begins now has heard of no undone payout.
-            let (id, has_past) = after.map_or((now.into(), false), |id| (id, true));
+            let (id, has_past) = after
+                .map_or((now.into(), false), |id| (stream_position::without_doubtful_payments(id), true));
             let undone = || if has_past { view.undone_payouts() } else { Vec::new() };
             let position = StreamPosition::resume(id, now, |seq| queue.mined_payout(seq), undone);
             if view.prunes() {

@@ -1,11 +1,19 @@
 //! Where to resume a cursor that names no payout which stands: one of release 0.3.0, which named only unconfirmed payouts, or bare counts.
 //!
 //! Such a cursor does not say which branch it came from. So its reader gets again all that it may have heard from a block which this node
-//! saw undone. That happens once, since the next id names its branch.
+//! saw undone, and all that it has not heard confirmed. That happens once, since the next id names its branch.
 
-use api::Cursor;
+use api::{Cursor, EventId};
 use books::undone::UndonePayouts;
 use primitives::Seq;
+
+/// A client's `id`, without the unconfirmed payments if it names no payout. A reorg that this node has missed may have moved those.
+pub(crate) fn without_doubtful_payments(mut id: EventId) -> EventId {
+    if let Some(confirmed) = id.cursor.confirmed.filter(|_| id.payouts.is_empty()) {
+        id.cursor.paid = id.cursor.paid.min(confirmed);
+    }
+    id
+}
 
 /// How many payments of the `asked` cursor stand. It has been `rewound` past the undone payouts that it named.
 pub(super) fn surely_paid(asked: Cursor, rewound: Cursor, undone: &[UndonePayouts]) -> u64 {

@@ -12,6 +12,8 @@ use books::records::PayoutRecord;
 use books::undone::UndonePayouts;
 use primitives::{BasaltHeight, Digest, Seq};
 
+pub(crate) use self::counts_alone::without_doubtful_payments;
+
 /// How many payouts an id names.
 const NAMED: usize = 12;
 /// So many of the newest are all named. A reorg that leaves one of them repeats no payment that stands.

@@ -154,6 +154,15 @@ fn counts_alone_are_corrected_only_by_a_node_that_saw_the_reorg_and_a_whole_id_b
 }
 
 #[test]
+fn bare_counts_hear_their_unconfirmed_payments_again_at_a_node_that_missed_the_reorg() {
+    let resumed =
+        |id: &str| SECOND.resumes_at(&without_doubtful_payments(id.parse().unwrap()).to_string(), &[]);
+    let whole = format!("12-12-3-9.{:08x}", SECOND.tag(9).unwrap());
+
+    assert_eq!(["12-12-3", "12-12-12", &whole].map(resumed), [3, 12, 12]);
+}
+
+#[test]
 fn counts_beyond_the_end_wait_until_the_count_falls() {
     let (three, two) = (Branch { payouts: 3, ..FIRST }, Branch { payouts: 2, ..FIRST });
     let mut position = three.resume("12-12-12", &[]);
