@@ -70,12 +70,18 @@ pub fn trim(store: &dyn Store, chain: &Chain, anchored: Height) -> Vec<Commitmen
 
 /// Clears the shelf of all but the snapshots that `stay`, and makes the next. It takes seconds, so run it on another thread.
 pub fn make(draft: Draft, store: &dyn Store, stay: &[Commitment]) -> Result<Commitment, SnapshotError> {
-    let (shelf, mut needed) = (store.shelf(), BTreeSet::new());
+    let shelf = store.shelf();
+    let mut needless = BTreeSet::from_iter(shelf.names());
     for Commitment { root, .. } in stay {
-        needed.insert(*root);
-        needed.extend(manifest(store, *root).iter().flat_map(Manifest::chunks).map(|chunk| chunk.digest));
+        if needless.remove(root) {
+            match manifest(store, *root) {
+                Some(manifest) => manifest.chunks().for_each(|chunk| _ = needless.remove(&chunk.digest)),
+                // The read may have failed only this once, and any chunk may be one of that snapshot's.
+                None => needless.clear(),
+            }
+        }
     }
-    shelf.names().into_iter().filter(|name| !needed.contains(name)).for_each(|name| shelf.remove(name));
+    needless.into_iter().for_each(|name| shelf.remove(name));
     draft.make(Some(&*shelf))
 }
 

@@ -1,6 +1,6 @@
 //! The store's [`Shelf`]: one file for each value, among the segments.
 
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::sync::{Mutex, PoisonError};
 
 use primitives::Digest;
@@ -43,8 +43,12 @@ fn file_name(name: Digest) -> String {
 impl Shelf for DiskShelf {
     fn get(&self, name: Digest) -> Option<Vec<u8>> {
         let mut bytes = Vec::new();
-        self.folder.existing(&file_name(name)).ok()?.read_to_end(&mut bytes).ok()?;
-        Some(bytes)
+        let read = self.folder.existing(&file_name(name)).and_then(|mut file| file.read_to_end(&mut bytes));
+        // No rule reads a snapshot and peers have it too, so this does not stop the store.
+        if let Some(error) = read.as_ref().err().filter(|it| it.kind() != ErrorKind::NotFound) {
+            tracing::warn!(%error, %name, "cannot read a snapshot's file; check the disk");
+        }
+        read.ok().map(|_| bytes)
     }
 
     fn put(&self, name: Digest, bytes: &[u8]) -> Result<(), StoreError> {

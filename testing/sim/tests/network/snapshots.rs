@@ -111,6 +111,22 @@ fn every_epoch_gets_a_snapshot_and_a_node_keeps_only_the_last_few() {
 }
 
 #[test]
+fn a_snapshot_keeps_its_chunks_while_its_manifest_cannot_be_read() {
+    let mut trial = network();
+    let kept = await_snapshot(&mut trial, Height(2 * 40));
+    let shelf = chain(&trial.cluster, archive(&trial.cluster)).store().shelf();
+    let names = shelf.names();
+    shelf.put(kept.root, b"what a failing disk returns").unwrap();
+    let manifest = snapshots::manifest(chain(&trial.cluster, HostId(0)).store(), kept.root).unwrap();
+
+    await_next_snapshot(&mut trial);
+
+    assert!(snapshots::kept(chain(&trial.cluster, archive(&trial.cluster)).store()).contains(&kept));
+    let own = manifest.chunks().map(|it| it.digest).filter(|it| names.contains(it));
+    assert_eq!(Vec::from_iter(own.filter(|&it| shelf.get(it).is_none())), []);
+}
+
+#[test]
 fn signers_that_all_start_from_a_snapshot_pay_forward_credit_elect_and_make_the_same_next_one() {
     let mut trial = network();
     let first = await_snapshot(&mut trial, Height(2 * 40));
