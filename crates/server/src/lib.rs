@@ -63,7 +63,7 @@ pub use self::index::Index;
 use self::limits::ClientRateLimits;
 pub use self::listener::listen;
 use self::monitor::Monitor;
-pub use self::relay::Relay;
+pub use self::relay::{Relay, first_status};
 pub use self::role::Roles;
 pub use self::routes::questions::{Question, Reply, SignerRoutes};
 pub use self::settings::Settings;
@@ -190,7 +190,8 @@ async fn around_route(State(gate): State<Arc<Gate>>, request: Request, route: Ne
     };
     let route = |request| monotonic_reads::enforce(&app.node.seen, request, route);
     let answer = limits::admit(&app.rates, request, |request| memory::charge(request, route)).await;
-    monotonic_reads::show(&app.node.seen, error::into_json_error(answer.into_response()).await)
+    let response = error::into_json_error(answer.into_response()).await;
+    monotonic_reads::show(*app.node.seen.borrow(), response)
 }
 
 fn uncharged_pages() -> Arc<Semaphore> {

@@ -17,24 +17,28 @@ pub(crate) async fn enforce<F: Future<Output = Response>>(
     request: Request,
     next: impl FnOnce(Request) -> F,
 ) -> Result<Response> {
-    if let Some(theirs) = request.headers().get(SEEN_HEADER) {
-        let theirs = theirs.to_str().unwrap_or_default().parse();
-        let theirs = theirs.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?;
-        if !matches!(
+    if let Some(theirs) = asked_for(&request)?
+        && !matches!(
             timeout(timeouts::MONOTONIC_READ, ours.subscribe().wait_for(|ours| ours.covers(theirs))).await,
             Ok(Ok(_))
-        ) {
-            return Err(HttpError::new(
-                ErrorCode::NotReady,
-                "this node is behind an answer that you have had",
-            ));
-        }
+        )
+    {
+        return Err(behind());
     }
     Ok(next(request).await)
 }
 
+/// The heights that the client of `request` has seen, if it says.
+pub(crate) fn asked_for(request: &Request) -> Result<Option<Seen>> {
+    let theirs = request.headers().get(SEEN_HEADER).map(|it| it.to_str().unwrap_or_default().parse());
+    theirs.transpose().map_err(|why| HttpError::new(ErrorCode::Malformed, why))
+}
+
+pub(crate) fn behind() -> HttpError {
+    HttpError::new(ErrorCode::NotReady, "this node is behind an answer that you have had")
+}
+
 /// It comes last, so that a refusal has the header too.
-pub(crate) fn show(ours: &watch::Sender<Seen>, response: Response) -> Response {
-    let seen = ours.borrow().to_string();
-    ([(SEEN_HEADER, seen)], response).into_response()
+pub(crate) fn show(ours: Seen, response: Response) -> Response {
+    ([(SEEN_HEADER, ours.to_string())], response).into_response()
 }

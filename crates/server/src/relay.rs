@@ -1,28 +1,34 @@
 //! The operator's port of a *relay*, a node that only carries its signer's messages. It has no replica, so it puts each call to its
 //! signer as a [`Question`], and adds what it knows of the network.
 
+mod first_status;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use api::{BehindQuery, CommitteesQuery, ErrorCode, PageQuery, Status, VaultQuery};
+use api::{BehindQuery, CommitteesQuery, ErrorCode, PageQuery, Seen, Status, VaultQuery};
 use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use p2p::Identity;
 use p2p::connection_limiter::ConnectionLimiter;
 use primitives::Bech32Key;
 use serde::Deserialize;
 use tokio::net::TcpListener;
 
+pub use self::first_status::first_status;
 use crate::bulletin::NO_SIGNER;
 use crate::error::{HttpError, Result, into_json_error};
 use crate::routes::metrics::{OPEN_METRICS, at_relay};
 use crate::view::with_peers;
-use crate::{Cookie, Question, Reply, SeparateSigner, host, limits, listener, memory, socket, with_signer};
+use crate::{
+    Cookie, Question, Reply, SeparateSigner, host, limits, listener, memory, monotonic_reads, parameters,
+    socket, with_signer,
+};
 
 const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -38,6 +44,25 @@ pub struct Relay {
     pub genesis: PathBuf,
     /// Whether the fault controls are open.
     pub testing: bool,
+    /// What it shows until it has heard from its signer. See [`first_status`].
+    pub first_status: Arc<Status>,
+}
+
+/// What every call is checked against.
+struct Gate {
+    relay: Relay,
+    cookie: Cookie,
+    document: Arc<serde_json::Value>,
+}
+
+/// The signer's heights before and after it worked out a response.
+#[derive(Clone, Copy)]
+struct Heights([Seen; 2]);
+
+impl From<&Reply> for Heights {
+    fn from(reply: &Reply) -> Self {
+        Self(reply.heights.map(|(sealed, basalt)| Seen { sealed, basalt }))
+    }
 }
 
 /// A relay cannot wait for a new tip.
@@ -48,11 +73,17 @@ struct NoParameters {}
 impl Relay {
     /// Serves until it is dropped.
     pub async fn serve(self, listener: TcpListener, hosts: Vec<String>, cookie: Cookie) {
+        let (_, document) = crate::routes::all(crate::Port::Operator, false);
+        let gate = Arc::new(Gate { relay: self.clone(), cookie, document });
         let router = routes(self.testing)
-            .layer(middleware::from_fn_with_state(cookie, around_route))
+            .layer(middleware::from_fn_with_state(gate, around_route))
             .layer(middleware::from_fn_with_state(hosts.into(), host::require))
             .with_state(self);
         listener::accept(listener, router, ConnectionLimiter::new(limits::OPERATOR_LIMITS)).await;
+    }
+
+    fn last_status(&self) -> Status {
+        self.signer.last_bulletin().map_or_else(|| Status::clone(&self.first_status), |it| it.status.clone())
     }
 
     async fn pass_on(self, question: Question, content: &'static str) -> Result<Response> {
@@ -96,12 +127,28 @@ fn routes(testing: bool) -> Router<Relay> {
     }
 }
 
-async fn around_route(State(cookie): State<Cookie>, request: Request, route: Next) -> Response {
-    let route = async |request: Request| match cookie.refusal(&request) {
-        Some(refusal) => Ok(refusal),
-        None => Ok(route.run(request).await),
+/// A relay learns its signer's heights only with an answer. So it cannot wait for those that a client has seen, and withholds the answer.
+async fn around_route(State(gate): State<Arc<Gate>>, request: Request, route: Next) -> Response {
+    let Gate { relay, cookie, document } = &*gate;
+    let last_known = || {
+        let Status { sealed, basalt_height, .. } = relay.last_status();
+        Seen { sealed: sealed.height, basalt: basalt_height.unwrap_or_default() }
     };
-    into_json_error(memory::charge(request, route).await.into_response()).await
+    let heights_of =
+        |it: &Response| it.extensions().get().map_or_else(|| [last_known(); 2], |&Heights(it)| it);
+    let route = async |request: Request| {
+        if let Some(refusal) = cookie.refusal(&request).or_else(|| parameters::refusal(document, &request)) {
+            return Ok(refusal);
+        }
+        let (theirs, response) = (monotonic_reads::asked_for(&request)?, route.run(request).await);
+        let ([before, _], is_signers) =
+            (heights_of(&response), response.extensions().get::<Heights>().is_some());
+        let is_behind = is_signers && theirs.is_some_and(|theirs| !before.covers(theirs));
+        if is_behind { Err(monotonic_reads::behind()) } else { Ok(response) }
+    };
+    let response = memory::charge(request, route).await.into_response();
+    let [_, after] = heights_of(&response);
+    monotonic_reads::show(after, into_json_error(response).await)
 }
 
 async fn metrics(State(relay): State<Relay>) -> Result<impl IntoResponse> {
@@ -112,17 +159,19 @@ async fn metrics(State(relay): State<Relay>) -> Result<impl IntoResponse> {
 
 /// While the signer is silent, this is the last status that it gave, marked as cut off.
 async fn status(State(relay): State<Relay>, _: Query<NoParameters>) -> Result<Response> {
-    let status: Status = match relay.signer.ask(Question::Status).await {
+    let reply = relay.signer.ask(Question::Status).await;
+    let heights = reply.as_ref().map(|it| Extension(Heights::from(it)));
+    let status: Status = match reply {
         Some(reply) if reply.code == StatusCode::OK => {
             serde_json::from_slice(&reply.body).map_err(|why| {
                 HttpError::new(ErrorCode::Other, format!("the signer's status is unreadable: {why}"))
             })?
         }
         Some(refusal) => return Ok(response(refusal, JSON)),
-        None => with_signer(relay.signer.last_bulletin().ok_or_else(no_signer)?.status.clone(), None),
+        None => with_signer(relay.last_status(), None),
     };
     let status = Status { node: relay.identity.to_string(), ..status };
-    Ok(Json(with_peers(status, relay.signer.traffic())).into_response())
+    Ok((heights, Json(with_peers(status, relay.signer.traffic()))).into_response())
 }
 
 async fn genesis(State(relay): State<Relay>) -> Result<impl IntoResponse> {
@@ -154,9 +203,10 @@ async fn committees(
     relay.pass_on(Question::Committees { from, limit, even_if_behind }, JSON).await
 }
 
-fn response(Reply { code, body }: Reply, content: &'static str) -> Response {
+fn response(reply: Reply, content: &'static str) -> Response {
+    let (heights, Reply { code, body, .. }) = (Extension(Heights::from(&reply)), reply);
     let code = StatusCode::from_u16(code).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-    (code, [(CONTENT_TYPE, if code.is_success() { content } else { JSON })], body).into_response()
+    (code, heights, [(CONTENT_TYPE, if code.is_success() { content } else { JSON })], body).into_response()
 }
 
 fn no_signer() -> HttpError {

@@ -19,12 +19,17 @@ async fn a_relay_keeps_no_store_and_still_shows_its_operator_how_the_signer_stan
     assert!(!config.data_dir.join("store").exists());
     assert!(config.signer.unwrap().data_dir.join("store").exists());
     it_answers_monitoring_and_no_client(&network).await;
+    it_never_goes_backwards_and_refuses_an_unknown_parameter(&network).await;
     the_operators_commands_work(&network).await;
 
     network.cluster.pause_half(DEVICE, Half::Signer).unwrap();
     it_says_that_the_signer_is_silent(&network).await;
     network.cluster.kill_half(DEVICE, Half::Signer).unwrap();
     it_says_that_the_signer_is_silent(&network).await;
+    network.cluster.kill(DEVICE).unwrap();
+    let mut alone = crate::bad_disk::start(&network, "");
+    it_says_that_the_signer_is_silent(&network).await;
+    alone.kill().await.unwrap();
     network.cluster.restart(DEVICE).unwrap();
     is_ready(&network).await;
 
@@ -83,6 +88,17 @@ async fn it_answers_monitoring_and_no_client(network: &Network) {
     let refusal =
         port.as_operator(&network.config(DEVICE).data_dir).unwrap().set_pause(true).await.unwrap_err();
     assert!(refusal.to_string().contains("own socket"), "{refusal}");
+}
+
+async fn it_never_goes_backwards_and_refuses_an_unknown_parameter(network: &Network) {
+    let url = format!("http://{}/v1/federation", network.config(DEVICE).operator.listen);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let ask = async |seen: &str| http.get(&url).header(api::SEEN_HEADER, seen).send().await.unwrap();
+    let answer = eventually("it answers", async || ask("1-0").await.error_for_status().ok()).await;
+    let seen: api::Seen = answer.headers()[api::SEEN_HEADER].to_str().unwrap().parse().unwrap();
+    assert!(seen.sealed.0 >= 1);
+    assert_eq!(ask("999999-0").await.status(), 503);
+    assert_eq!(get(network, "/v1/committees?fromm=3").await.0, 400);
 }
 
 async fn the_operators_commands_work(network: &Network) {

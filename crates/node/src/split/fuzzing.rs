@@ -35,7 +35,7 @@ pub fn sample_frames() -> io::Result<Vec<Vec<u8>>> {
             1,
             Question::Committees { from: Some(2), limit: None, even_if_behind: Some(true) },
         )),
-        written(&FromSigner::Answer(1, Reply { code: 200, body: vec![3; 40] })),
+        written(&FromSigner::Answer(1, Reply { code: 200, body: vec![3; 40], heights: Default::default() })),
         written(&FromSigner::Publish(bytes())),
         written(&FromSigner::Verdict(1, Verdict::Accept)),
         written(&FromSigner::Send { to: vec![from], bulk: true, bytes: bytes() }),

@@ -7,7 +7,7 @@ use axum::body::to_bytes;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use borsh::{BorshDeserialize, BorshSerialize};
-use primitives::{Bech32Key, Key};
+use primitives::{BasaltHeight, Bech32Key, Height, Key};
 
 use super::{amendments, metrics, money, signers, status};
 use crate::error::HttpError;
@@ -41,6 +41,8 @@ pub struct Reply {
     pub code: u16,
     /// The body.
     pub body: Vec<u8>,
+    /// The signer's sealed and Basalt heights before it worked out the answer, and afterwards.
+    pub heights: [(Height, BasaltHeight); 2],
 }
 
 /// The routes of a separate signer. It is cheap to clone.
@@ -56,12 +58,17 @@ impl SignerRoutes {
     /// Answers as the route does.
     pub async fn answer(&self, question: Question) -> Reply {
         let failed = |code, message| HttpError::new(code, message).into_response();
+        let heights = || {
+            let api::Seen { sealed, basalt } = *self.0.node.seen.borrow();
+            (sealed, basalt)
+        };
+        let before = heights();
         let response = tokio::time::timeout(timeouts::HTTP_CALL, self.route(question)).await;
         let mut response = response.unwrap_or_else(|_| failed(ErrorCode::Busy, "the call took too long"));
         loop {
             let code = response.status().as_u16();
             match to_bytes(response.into_body(), MAX_ANSWER_BYTES).await {
-                Ok(body) => return Reply { code, body: body.into() },
+                Ok(body) => return Reply { code, body: body.into(), heights: [before, heights()] },
                 Err(_) => response = failed(ErrorCode::TooLarge, "the answer is too long for a relay"),
             }
         }

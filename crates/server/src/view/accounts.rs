@@ -14,12 +14,15 @@ use crate::error::HttpError;
 const ENOUGH_FOR_ANY_RECIPIENT: Sats = Sats(546);
 
 pub(super) fn prices(chain: &Chain) -> Prices {
-    let (params, tariff) = (&chain.genesis().params, chain.tariff());
+    prices_at(&chain.genesis().params, chain.tariff())
+}
+
+pub(crate) fn prices_at(params: &chain::Params, tariff: chain::Tariff) -> Prices {
     Prices {
         base_rate: tariff.price,
         backlog: tariff.backlog,
         rate: tariff.rate(params),
-        withdrawal_fee: withdrawal_fee(chain, &ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros())),
+        withdrawal_fee: tariff.withdrawal_fee(params, &ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros())),
         transfer_fee: params.transfer_fee,
         account_fee: params.account_fee,
     }

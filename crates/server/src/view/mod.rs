@@ -81,3 +81,5 @@ impl<'a> View<'a> {
         self.standing.meets(Needs::NOTHING.and_deposits())
     }
 }
+
+pub(crate) use accounts::prices_at;
