@@ -177,7 +177,8 @@ impl Client {
 
     /// A block with all its witnesses, which a node needs only to tell a reclaim from a theft.
     pub async fn whole_block(&self, height: BasaltHeight) -> Result<Block, Error> {
-        blocks::whole(self.rpc(), self.block_hash(height).await?).await
+        let hash = self.block_hash(height).await?;
+        self.servers.ask(Need::Questions, |it| blocks::whole(&it.rpc, hash)).await
     }
 
     /// The server's estimate of the fee rate that gets a transaction mined soon.

@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 use chain::Lookup::Found;
 use chain::{Block, Chain, Seal};
-use primitives::{BlockId, Millis, Sender, codec};
+use primitives::{BlockId, Height, Millis, Sender, codec};
 use store::SharedStore;
 
 use crate::job::Outcome;
@@ -18,8 +18,10 @@ const PAGE_BLOCKS: usize = 256;
 
 pub(crate) struct Backfill {
     store: SharedStore,
-    /// `None` once the node has every block, or if it prunes.
+    /// `None` once the node has every block above `floor`.
     pub(crate) wanted: Option<BlockId>,
+    /// It goes without the blocks up to this height.
+    floor: Height,
     /// It asks for nothing while a page is being stored.
     pub(crate) is_busy: bool,
     /// The peers take turns.
@@ -28,7 +30,17 @@ pub(crate) struct Backfill {
 
 impl Backfill {
     pub(crate) fn open(chain: &Chain, store: SharedStore) -> Self {
-        Self { store, wanted: chain.newest_missing_block(), is_busy: false, turn: 0 }
+        Self { store, wanted: chain.newest_missing_block(), floor: Height::ZERO, is_busy: false, turn: 0 }
+    }
+
+    pub(crate) fn stop_at(&mut self, floor: Height, chain: &Chain) {
+        if std::mem::replace(&mut self.floor, floor) != floor {
+            self.find_wanted(chain);
+        }
+    }
+
+    fn find_wanted(&mut self, chain: &Chain) {
+        self.wanted = chain.newest_missing_block().filter(|it| it.height > self.floor);
     }
 
     pub(crate) fn step(&mut self, sources: &mut Sources, now: Millis) {
@@ -71,13 +83,14 @@ impl Backfill {
         sources: &mut Sources,
         now: Millis,
     ) {
-        (self.is_busy, self.wanted) = (false, chain.newest_missing_block());
+        self.is_busy = false;
+        self.find_wanted(chain);
         if did_well {
             sources.succeed(peer, Millis::ZERO)
         } else {
             sources.fail(peer, now)
         }
-        if self.wanted.is_none() {
+        if chain.first_height() == Height::ZERO {
             tracing::info!("the node now has every block since genesis");
         }
     }

@@ -55,6 +55,8 @@ enum Stage {
         anchor: BlockId,
         since: Millis,
         best: Option<Target>,
+        /// The ancestor of `anchor` to ask about next, if no peer proves a snapshot.
+        further: Option<BlockId>,
     },
     Listing(Target),
     Fetching {
@@ -149,7 +151,7 @@ impl Joiner {
                     None => self.fail("no peer serves the walk", sources, now),
                 }
             }
-            Stage::Choosing { since, best, .. }
+            Stage::Choosing { since, best, further, .. }
                 if !is_waiting || (best.is_some() && now >= *since + timeouts::QUICK) =>
             {
                 match best.take() {
@@ -158,6 +160,7 @@ impl Joiner {
                         self.stage = Stage::Listing(target);
                         self.step(sources, now);
                     }
+                    None if let Some(ancestor) = *further => self.choose(ancestor, sources, now),
                     None => self.fail("no peer has proved a snapshot", sources, now),
                 }
             }
@@ -199,14 +202,18 @@ impl Joiner {
             Next::Steps(from) => self.stage = Stage::Walking(from),
             Next::Found(anchor) => {
                 debug!(basalt = %self.search.height(), %anchor, "found the anchor");
-                for peer in sources.usable(now).into_iter().take(CHOICES) {
-                    self.tried.insert(peer);
-                    sources.ask(peer, Question::Snapshot(anchor), now);
-                }
-                self.stage = Stage::Choosing { anchor, since: now, best: None };
+                self.choose(anchor, sources, now);
             }
             Next::Failed(reason) => self.fail(&reason, sources, now),
         }
+    }
+
+    fn choose(&mut self, anchor: BlockId, sources: &mut Sources, now: Millis) {
+        for peer in sources.usable(now).into_iter().take(CHOICES) {
+            self.tried.insert(peer);
+            sources.ask(peer, Question::Snapshot(anchor), now);
+        }
+        self.stage = Stage::Choosing { anchor, since: now, best: None, further: None };
     }
 
     /// Ends a round. The next begins at once if some peer has not had one. Otherwise the replay waits no longer.
@@ -278,6 +285,15 @@ impl Joiner {
                     .max_by_key(rank);
                 tip.is_some()
             }
+            (
+                Question::Snapshot(_),
+                Some(Answer::Ancestors(page)),
+                Stage::Choosing { anchor, further, .. },
+            ) => {
+                let Some(oldest) = page.check(*anchor) else { return sources.ban(peer, now) };
+                *further = Some(oldest);
+                true
+            }
             (Question::Manifest(root), Some(Answer::Manifest(manifest)), Stage::Listing(target)) => {
                 if manifest.root() != root {
                     return sources.ban(peer, now);
@@ -333,5 +349,44 @@ impl Joiner {
             }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chain::Header;
+
+    use super::*;
+    use crate::proof::{Ancestors, MAX_HEADERS};
+
+    /// What a joiner asks next, and whether it bans the peer, after it has been sent the last `count` headers up to its anchor.
+    fn after_ancestors(count: usize) -> (Vec<Header>, Vec<Question>, bool) {
+        let genesis = Arc::new(chain::testing::Setup::default().genesis());
+        let child = |it: &Header| Some(Header { parent: it.hash(), height: it.height.next(), ..*it });
+        let headers =
+            Vec::from_iter(std::iter::successors(Some(genesis.header()), child).skip(5).take(count));
+        let (mut sources, peer, now) = (Sources::default(), Sender([1; 32]), Millis::ZERO);
+        sources.connect(peer);
+        sources.note_offer(peer, Some(&Answer::Offer));
+        let mut joiner = Joiner::open(genesis, store::MemoryStore::shared(), Proof::default(), &mut sources);
+        joiner.choose(headers[count - 1].id(), &mut sources, now);
+        let asked = *sources.open().next().unwrap();
+        sources.forget_questions();
+
+        let page = Answer::Ancestors(Ancestors { headers: headers.clone() });
+        joiner.handle_answer(asked, Some(page), &mut sources, now);
+        joiner.step(&mut sources, now);
+
+        let is_banned = sources.actions.iter().any(|it| matches!(it, Action::Ban(_)));
+        (headers, sources.open().map(|it| it.question).collect(), is_banned)
+    }
+
+    #[test]
+    fn a_snapshot_that_is_too_far_back_for_one_proof_is_reached_by_whole_pages() {
+        let (headers, asked, is_banned) = after_ancestors(MAX_HEADERS);
+        assert_eq!((asked, is_banned), (vec![Question::Snapshot(headers[0].id())], false));
+
+        let (_, asked, is_banned) = after_ancestors(MAX_HEADERS - 1);
+        assert_eq!((asked, is_banned), (Vec::new(), true));
     }
 }

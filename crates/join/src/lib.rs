@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 use chain::Chain;
 use custody::Custody;
-use primitives::{Millis, Now, Sender};
+use primitives::{Height, Millis, Now, Sender};
 use snapshot::{Commitment, SnapshotError};
 use store::SharedStore;
 
@@ -50,7 +50,7 @@ use crate::keeper::Keeper;
 use crate::message::{Answer, Message, Question};
 use crate::other_copies::OtherCopies;
 pub use crate::progress::Progress;
-pub use crate::proof::SnapshotProof;
+pub use crate::proof::{Ancestors, SnapshotProof};
 #[cfg(feature = "testing")]
 pub use crate::samples::write_sample_rows;
 use crate::server::Server;
@@ -160,9 +160,9 @@ impl Join {
         self.backfill.is_busy = true;
     }
 
-    /// A node that prunes goes without the blocks below its snapshot.
-    pub fn forgo_old_blocks(&mut self) {
-        self.backfill.wanted = None;
+    /// A node that prunes goes without those of the blocks below its snapshot that are no higher than `last`.
+    pub fn forgo_old_blocks(&mut self, last: Height, chain: &Chain) {
+        self.backfill.stop_at(last, chain);
     }
 
     /// Whether the replay should leave the link and the processors to the join for now.
@@ -289,7 +289,7 @@ impl Join {
         self.step_joiner(node);
         if node.is_caught_up {
             self.backfill.step(&mut self.sources, now);
-            if self.backfill.wanted.is_none() {
+            if self.backfill.wanted.is_none() && !node.chain.prunes() {
                 self.other_copies.step(node.chain, &mut self.sources, now);
             }
             if let Some((height, baton)) =

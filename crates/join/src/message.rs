@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{BasaltHeight, BlockId, Digest, codec};
 use snapshot::Manifest;
 
-use crate::proof::SnapshotProof;
+use crate::proof::{Ancestors, SnapshotProof};
 
 /// The most questions of one peer that wait for an answer. More are dropped.
 pub(crate) const MAX_WAITING: usize = 4;
@@ -53,6 +53,8 @@ pub enum Answer {
     Chunk(Vec<u8>),
     /// One after another, newest first. Another thread decodes them.
     Blocks(Vec<u8>),
+    /// In place of a snapshot that is too far back. Release 0.4.0 takes it for no answer.
+    Ancestors(Ancestors),
 }
 
 /// A message whose body has yet to be decoded.

@@ -59,7 +59,6 @@ impl OtherCopies {
         let due = Vec::from_iter(self.peers.iter().filter(may_ask).map(|it| *it.0));
         // Until a block has committed to a snapshot, no node can lack the old blocks.
         if !due.is_empty()
-            && !chain.prunes()
             && chain.commitments().next().is_some()
             && let Lookup::Found(first) = chain.id_at(Height(1))
         {

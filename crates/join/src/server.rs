@@ -10,7 +10,7 @@ use snapshot::Chunk;
 
 use crate::Job;
 use crate::message::{self, Answer, MAX_WAITING, Question};
-use crate::proof::SnapshotProof;
+use crate::proof::{Ancestors, SnapshotProof};
 use crate::trail::Trail;
 
 /// The rates are counted in this many bytes.
@@ -84,7 +84,10 @@ fn answer(chain: &Chain, question: Question) -> Option<Answer> {
     match question {
         Question::Offer => None,
         Question::Steps(from) => Some(Answer::Steps(Trail::page(chain.store(), from))),
-        Question::Snapshot(end) => SnapshotProof::of(chain, end).map(Box::new).map(Answer::Snapshot),
+        Question::Snapshot(end) => {
+            let proof = SnapshotProof::of(chain, end).map(Box::new).map(Answer::Snapshot);
+            proof.or_else(|| Ancestors::of(chain, end).map(Answer::Ancestors))
+        }
         Question::Manifest(root) => snapshots::manifest(chain.store(), root).map(Answer::Manifest),
         Question::Chunk(digest) => {
             // A peer would ban this node for what a damaged disk has changed.

@@ -4,6 +4,7 @@
 //! [`run()`] lends the third, for the API and for [`basalt_client`]. They meet only in bounded queues, so none of them
 //! can hold up another for longer than its own work takes. A signer adds a few threads for signatures.
 
+mod archive_search;
 pub mod config;
 mod deriver;
 mod driver;

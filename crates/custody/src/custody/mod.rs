@@ -110,7 +110,7 @@ pub struct Custody {
     /// See [`Basalt::was_followed`].
     has_reached_tip: bool,
     /// Whether the node has caught up with its peers at any time since it started.
-    was_ready: bool,
+    has_caught_up: bool,
     burials: Burials,
     /// See [`await_settlement_at`](Self::await_settlement_at).
     awaited_settlement: Option<Height>,
@@ -156,7 +156,7 @@ impl Custody {
             store: store.clone(),
             follower,
             has_reached_tip: false,
-            was_ready: false,
+            has_caught_up: false,
             burials: Burials::default(),
             awaited_settlement: None,
             vaults: Vaults::open(store.clone(), signer.keys().collect()),
@@ -249,7 +249,7 @@ impl Custody {
         }
         self.derive(&mut cx, world.ready);
         self.look_ahead(chain);
-        self.expect_handover(chain, world.ready);
+        self.expect_handover(chain);
         self.check_credits(chain);
         // A node that restarted with older books could follow a server that has stalled on the losing branch, and forget its alarm.
         if self.recovery.is_some() && self.follower.has_moved() {

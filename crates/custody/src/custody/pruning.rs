@@ -12,11 +12,15 @@ impl Custody {
         self.follower.keep_checkpoints(depth);
     }
 
-    /// Tells the books how far back the next handover will look. A node that has never been `ready` may be years behind on Larkspur,
+    /// The node has caught up with its peers, whether or not it may sign.
+    pub fn note_caught_up(&mut self) {
+        self.has_caught_up = true;
+    }
+
+    /// Tells the books how far back the next handover will look. A node that has never caught up may be years behind on Larkspur,
     /// and would copy all of Basalt since.
-    pub(super) fn expect_handover(&mut self, chain: &Chain, ready: bool) {
-        self.was_ready |= ready;
-        let baton = self.follower.buried_baton().filter(|_| self.was_ready);
+    pub(super) fn expect_handover(&mut self, chain: &Chain) {
+        let baton = self.follower.buried_baton().filter(|_| self.has_caught_up);
         let Some((baton, books)) = baton.zip(self.follower.books()) else { return };
         let delay = self.genesis.params.emergency_delay_blocks;
         let elected_at = match chain.elected_after(books.place_of(baton).saturating_add(1)) {

@@ -148,3 +148,27 @@ async fn a_node_that_could_not_store_its_snapshot_joins_once_it_can() {
     let log = network.log(WIPED);
     assert!(log.contains("cannot join by snapshot") && log.contains("joined by snapshot"));
 }
+
+#[tokio::test]
+async fn a_signer_that_joins_and_prunes_fetches_the_blocks_that_its_node_has_missed() {
+    let mut network = Network::with_separate_signers_and_epochs_of(40).await;
+    network.cluster.basalt().mine(30).await.unwrap();
+    network.still_pays_through(WIPED).await;
+    let left = until_ready(&network, |_| true).await;
+    network.cluster.kill(WIPED).unwrap();
+    let other = network.cluster.client(LIAR).unwrap().clone();
+    let is_later = |it: &Status| it.office.0 >= left.office.0 + 7;
+    eventually("seven epochs pass", async || other.status().await.ok().filter(is_later)).await;
+    network.cluster.basalt().mine(chain::BURIED_DEPTH).await.unwrap();
+    let first_kept = network.cluster.genesis().basalt.height.0 + 1;
+    network.cluster.basalt().play(Condition::PrunedBelow(first_kept)).await.unwrap();
+    std::fs::remove_dir_all(network.config(WIPED).signer.unwrap().data_dir.join("store")).unwrap();
+    network.reconfigure(WIPED, |config| {
+        config.prune = true;
+        config.api.iter_mut().for_each(|api| api.index = false);
+    });
+
+    network.cluster.restart(WIPED).unwrap();
+
+    assert_eq!(until_ready(&network, is_later).await.pruned, None, "the node has lost no block");
+}

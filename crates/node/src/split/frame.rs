@@ -11,7 +11,7 @@ use server::{Question, Reply};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// It goes up when a frame or the bulletin changes its meaning.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 /// The longest message, with room for its recipients.
 const MAX_FRAME_BYTES: usize = replica::MAX_DIRECT_BYTES + (64 << 10);
@@ -68,6 +68,7 @@ pub(super) enum FromSigner {
         expected: BTreeSet<Key>,
     },
     Answer(u64, Reply),
+    SwapPeers,
 }
 
 impl Hello {
@@ -124,6 +125,7 @@ impl FromSigner {
             Command::Send { to, kind, bytes } => Self::Send { to, bulk: kind == StreamKind::Bulk, bytes },
             Command::Ban(peer, offence) => Self::Ban(peer, offence),
             Command::JoinFederation(joined) => Self::JoinFederation(joined),
+            Command::SwapPeers => Self::SwapPeers,
             Command::Signers(peers, Expected { network, keys }) => {
                 Self::Signers { peers, network, expected: keys }
             }
@@ -141,6 +143,7 @@ impl FromSigner {
             }
             Self::Ban(peer, offence) => Command::Ban(peer, offence),
             Self::JoinFederation(joined) => Command::JoinFederation(joined),
+            Self::SwapPeers => Command::SwapPeers,
             Self::Signers { peers, network, expected } => {
                 Command::Signers(peers, Expected { network, keys: expected })
             }

@@ -116,6 +116,8 @@ pub(crate) struct PeerManager {
     /// The peers that have proved that they hold a signer's key. They are never evicted for an unproven peer.
     pub(crate) signers: BTreeSet<Identity>,
     next_swap: Instant,
+    /// How many swaps the next plan makes out of turn.
+    extra_swaps: usize,
     rng: StdRng,
 }
 
@@ -142,6 +144,7 @@ impl PeerManager {
             connections: BTreeMap::new(),
             in_federation: false,
             signers: BTreeSet::new(),
+            extra_swaps: 0,
             next_swap: now + timeouts::PEER_ROTATION_INTERVAL.mul_f64(rng.random()),
             rng,
         }
@@ -465,6 +468,7 @@ impl PeerManager {
         have += draw(OUTBOUND.saturating_sub(have), &[PeerClass::Recommended, PeerClass::Other]);
         let stand_ins = if is_guest { 0 } else { OUTBOUND.saturating_sub(have + hosts) };
         draw(stand_ins.max(lacking), &[PeerClass::Host]);
+        draw(std::mem::take(&mut self.extra_swaps), &[PeerClass::Recommended, PeerClass::Other]);
         if now >= self.next_swap {
             draw(1, &[PeerClass::Recommended, PeerClass::Other]);
             // Two halves of a split network still share the federation's hosts, which can introduce them to each other.
@@ -491,6 +495,11 @@ impl PeerManager {
 
     fn must_reach(&self, peer: &Identity) -> bool {
         self.needs(peer) || self.book.is_lost(peer) || self.class(peer) == PeerClass::Configured
+    }
+
+    /// Has the next plan dial two further peers, which then take the places of the oldest.
+    pub(crate) fn swap_soon(&mut self) {
+        self.extra_swaps = 2;
     }
 
     /// Whether our operator has listed the peer.

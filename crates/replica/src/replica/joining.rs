@@ -3,7 +3,7 @@
 use chain::Chain;
 use join::message::Message;
 use join::{Join, Node, Progress};
-use primitives::{Now, Sender};
+use primitives::{Height, Now, Sender};
 use store::SharedStore;
 
 use super::Replica;
@@ -47,6 +47,14 @@ impl Replica {
     /// How far that has come, while there is reason to expect a snapshot, and afterwards until it has the old blocks.
     pub fn join_progress(&self) -> Option<Progress> {
         self.joining.join.progress(self.stepped_at.steady)
+    }
+
+    /// The height at which it waits for a block that only an archive may have. It changes whenever such blocks come.
+    pub fn awaits_old_block(&self) -> Option<Height> {
+        match self.join_progress() {
+            Some(Progress::Backfilling { missing }) => self.tracker.is_caught_up().then_some(missing),
+            _ => self.have_peers_pruned().then(|| self.cx.chain.tip().height),
+        }
     }
 
     /// Whether it keeps every block, and its peers have said that they do not.

@@ -79,7 +79,7 @@ impl Replica {
     }
 
     /// It rests on the peers' word, so it only explains a delay, and strangers alone cannot advise a wipe. A join needs no old block.
-    fn have_peers_pruned(&self) -> bool {
+    pub(super) fn have_peers_pruned(&self) -> bool {
         let tip = self.cx.chain.tip().height;
         let ahead = || {
             self.cx.peers.values().filter(|it| it.status.as_ref().is_some_and(|it| it.sealed.height > tip))

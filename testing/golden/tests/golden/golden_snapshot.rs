@@ -166,6 +166,7 @@ fn the_messages_of_joining() {
         Answer::Manifest(snapshots::manifest(&*store, root).unwrap()),
         Answer::Chunk(vec![7; 3]),
         Answer::Blocks(vec![0; 4]),
+        Answer::Ancestors(join::Ancestors { headers: Vec::new() }),
     ];
     samples.bytes("a question with its number", &message::question(5, Question::Offer));
     samples.bytes("an answer with its number", &message::answer(5, &Answer::Lacks));

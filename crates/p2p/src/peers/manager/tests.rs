@@ -191,6 +191,25 @@ fn a_partition_heals_even_after_both_sides_have_found_new_peers() {
 }
 
 #[test]
+fn a_node_that_asks_for_swaps_soon_meets_most_others_and_keeps_no_more_peers() {
+    const SEEKER: usize = 29;
+    let mut world = World::new(30);
+    world.run(10);
+    world.managers.iter_mut().for_each(|manager| manager.next_swap += Duration::from_secs(3600));
+    let (before, mut met) = (world.peers(SEEKER).len(), BTreeSet::new());
+
+    for _ in 0..30 {
+        world.managers[SEEKER].swap_soon();
+        world.run(1);
+        met.extend(world.peers(SEEKER));
+    }
+    world.run(10);
+
+    assert!(met.len() >= before + 8, "it had {before} peers, and has met {}", met.len());
+    assert!(world.peers(SEEKER).len() <= before + 2);
+}
+
+#[test]
 fn a_split_that_nobody_remembers_heals_in_time() {
     let mut world = World::new(60);
     world.run(10);
