@@ -566,3 +566,18 @@ fn under_older_rules_the_cushion_is_named_as_what_keeps_that_pin_in_place() {
     crate::deposits::amend_the_rules(&mut bench, chain::Rules::FOURTH);
     assert_eq!(blocks_until_paid(&mut bench), 1);
 }
+
+#[test]
+fn blocks_that_leave_out_a_price_which_is_no_longer_needed_raise_no_later_payout() {
+    let mut bench = vault(20);
+    bench.set_market(5);
+    bench.set_market(20);
+    (0..6).for_each(|_| next_block(&mut bench));
+    assert_eq!(bench.mempool_len(), 1);
+    for _ in 0..2 {
+        bench.save(&[COIN]);
+        bench.run(Millis(1_200));
+        let payout = bench.ledger.mempool().entries().next().unwrap();
+        assert!((20..22).contains(&(payout.rate().sat_per_kvb() / 1_000)), "{}", payout.rate());
+    }
+}

@@ -151,7 +151,8 @@ impl Mempool {
             sweeps_ahead: FeeRate::ZERO,
         };
         let snapshot = empty.with(books, snapshot.payout.as_ref());
-        let Some((spends, pending)) = self.spends.as_ref().zip(snapshot.pending) else {
+        let pending = snapshot.pending.filter(|it| !is_left_to_lie(it, market.urgent));
+        let Some((spends, pending)) = self.spends.as_ref().zip(pending) else {
             return Some(snapshot);
         };
         let missed = books.height().0.saturating_sub(spends.first_entered.0);
@@ -209,10 +210,11 @@ impl Mempool {
         let baton = snapshot.payout.as_ref().and_then(|payout| payout.tx.inputs.first());
         self.spends = snapshot.payout.as_ref().zip(baton).map(|(new, &baton)| {
             let old = self.snapshot.as_ref().and_then(|known| known.payout.as_ref());
+            let market = snapshot.estimate.map_or(FeeRate::ZERO, |it| it.urgent);
+            let old = old.filter(|old| old.tx.txid == new.tx.txid || !is_left_to_lie(old, market));
             match self.spends.take().filter(|spends| spends.baton == baton).zip(old) {
                 Some((spends, old)) => {
                     let left_out = if old.entered < new.entered { offered(old) } else { spends.left_out };
-                    let market = snapshot.estimate.map_or(FeeRate::ZERO, |it| it.urgent);
                     Spends { left_out, bump: bump(&spends, old, new, market).or(spends.bump), ..spends }
                 }
                 None => Spends {
@@ -238,6 +240,13 @@ fn is_spent_by_the_vault(payout: &PendingPayout, books: Option<&Books>) -> bool 
             .is_some_and(|place| u64::from(place) < payments.unwrap_or(u64::MAX))
     };
     !payout.spent.iter().all(is_a_payment)
+}
+
+/// Whether `payout` only posts a price, and pays less than the `market`. Nobody replaces it once that price is not needed, so the blocks
+/// that leave it out say nothing about the next payout's bid.
+fn is_left_to_lie(payout: &PendingPayout, market: FeeRate) -> bool {
+    let tx = &payout.tx;
+    tx.inputs.len() == 1 && tx.outputs.len() == FIRST_PAYMENT as usize && payout.chunk_rate < market
 }
 
 /// The rate that a block turns down if it leaves the payout out. A recipient's child may have raised it.
