@@ -185,7 +185,7 @@ async fn a_device_shows_how_much_of_each_layer_is_ready_for_the_new_rules_and_a_
 
     assert_eq!(
         (&all["rules"], &all["readiness"]["rules"], &newest(&all)["holds_up"]),
-        (&json!(2), &json!(3), &json!(false))
+        (&json!(2), &json!(chain::Rules::NEWEST.version()), &json!(false))
     );
     let seen = network.until("follower", "amendments", |all| is_whole(&newest(all)["devices"])).await;
     assert!(newest(&seen)["members"].is_null());
