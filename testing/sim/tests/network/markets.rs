@@ -22,37 +22,35 @@ fn network(seed: u64, cramped: bool) -> Trial {
     trial
 }
 
-/// How many withdrawals are paid, and whether another is saved.
-fn queue(cluster: &Cluster) -> (Seq, bool) {
+/// How many withdrawals are paid, and how many are saved.
+fn queue(cluster: &Cluster) -> (Seq, Seq) {
     let baton = cluster.replica(HostId(0)).unwrap().custody().basalt().baton();
     let (paid, chain) = (baton.map_or(Seq(0), |it| it.paid), chain(cluster, HostId(0)));
-    (paid, chain.payable_by(chain.sealed(), paid) > 0)
+    (paid, paid.plus(chain.payable_by(chain.sealed(), paid)))
 }
 
-/// Lets users work while `strangers` get a turn at each beat, and fails if the head of the queue stays there for long.
+/// Lets users work while `strangers` get a turn at each beat, and fails if a saved withdrawal waits for long.
 fn assert_moves(mut trial: Trial, mut strangers: impl FnMut(&mut Trial)) {
-    let (mut head, mut since) = (Seq(0), 0);
+    let mut saved_at = Vec::new();
     while trial.cluster.now() < seconds(100) {
         strangers(&mut trial);
         trial.work_for(Millis(50)).unwrap();
-        let ((paid, waits), height) = (queue(&trial.cluster), trial.cluster.ledger().height());
-        if paid != head || !waits {
-            (head, since) = (paid, height);
-        }
-        assert!(height - since <= MOST_BLOCKS, "withdrawal {head:?} has waited since block {since}");
+        let ((paid, saved), height) = (queue(&trial.cluster), trial.cluster.ledger().height());
+        saved_at.resize(saved.0 as usize, height);
+        let since = saved_at.get(paid.0 as usize).unwrap_or(&height);
+        assert!(height - since <= MOST_BLOCKS, "withdrawal {paid:?} has waited since block {since}");
     }
-    assert!(head > Seq(100));
+    assert!(saved_at.len() > 100);
     trial.cluster.set_market_rate(MARKET);
     trial.finish().unwrap();
 }
 
-/// Someone asks for more than the float whenever the baton has just moved.
-fn outgrow_the_float(trial: &mut Trial, handovers: &mut u32) {
+/// Users ask for far more than the float when the baton has first moved.
+fn outgrow_the_float(trial: &mut Trial, has_asked: &mut bool) {
     let baton = trial.cluster.replica(HostId(0)).unwrap().custody().basalt().baton();
-    if baton.is_some_and(|it| it.holder.0 > *handovers) {
-        *handovers += 1;
-        for account in 0..6 {
-            trial.users.withdraw(&mut trial.cluster, HostId(0), account, Sats(400_000_000));
+    if baton.is_some_and(|it| it.holder.0 > 0) && !std::mem::replace(has_asked, true) {
+        for account in (0..6).cycle().take(48) {
+            trial.users.withdraw(&mut trial.cluster, HostId(0), account, Sats(100_000_000));
         }
     }
 }
@@ -60,10 +58,10 @@ fn outgrow_the_float(trial: &mut Trial, handovers: &mut u32) {
 #[test]
 fn in_blocks_that_stay_full_while_the_estimate_for_later_ones_stays_low() {
     (0..SEEDS).into_par_iter().for_each(|seed| {
-        let mut handovers = 0;
+        let mut has_asked = false;
         assert_moves(network(seed, true), |trial| {
             trial.users.crowd(&mut trial.cluster, Rate::from_sat_per_vb(20 * MARKET));
-            outgrow_the_float(trial, &mut handovers);
+            outgrow_the_float(trial, &mut has_asked);
         });
     });
 }
@@ -88,8 +86,8 @@ fn with_bitcoin_core_30_and_children_that_have_other_parents() {
 #[test]
 fn in_a_market_over_the_cap() {
     (0..SEEDS).into_par_iter().for_each(|seed| {
-        let (mut trial, mut handovers) = (network(seed, false), 0);
+        let (mut trial, mut has_asked) = (network(seed, true), false);
         trial.cluster.set_market_rate(1_100);
-        assert_moves(trial, |trial| outgrow_the_float(trial, &mut handovers));
+        assert_moves(trial, |trial| outgrow_the_float(trial, &mut has_asked));
     });
 }
