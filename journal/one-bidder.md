@@ -32,7 +32,7 @@ A patient sweep is also excused while others from its address are being mined, o
 
 ## Sharing a network with release 0.4.0
 
-Bids need no new rules. A device of 0.4.0 refuses an urgent sweep's fee as wasteful, and gives way after two blocks or once five devices have asked. Meanwhile a coordinator of 0.4.0 makes the sweep at the old rate. This is from reading: no mixed network was run in full blocks.
+Bids need no new rules. A device of 0.4.0 refuses an urgent sweep's fee as wasteful, and gives way after two blocks or once five devices have asked. Meanwhile a coordinator of 0.4.0 makes the sweep at the old rate. We ran the story of full blocks once on a network that 0.4.0 had founded, with two of five devices and one of three pools still on it. The withdrawals were paid after five blocks.
 
 ## What it costs
 
@@ -42,6 +42,8 @@ Bids need no new rules. A device of 0.4.0 refuses an urgent sweep's fee as waste
 - Each pass of sweeps plans one payout more while withdrawals wait. A device does that for a proposal only if it asks for more than a patient sweep may.
 
 ## What failed
+
+**A story that passed without its fix.** The simulation's markets first judged only how long the head of the queue stood still. A queue that crawls keeps its head moving, so they now judge each withdrawal's wait. The worst is 6 blocks, against a limit of 12.
 
 **Leaving stale sweeps to their replacements.** Spare fee outputs go home by evicting the sweeps that hold them, and one test saw that cost 301 sat/vB for moving nothing. We had them wait while their address held other coins. Seed 18 of the simulation then left 176 BTC at an old address for good: an address whose spare fee output is large enough for the script gets no other until that has gone home.
 We took the rule out. The waste stays, and is at most the evicted sweeps' own fees once more. Ending it needs a payout that funds such an address anew.

@@ -13,7 +13,7 @@ The cushion was half of the reserve. Fees raise the reserve without bringing a c
 Under [version 4](../fourth-rules.md), while the vault has money at other addresses, payments leave the price of 2,000 vB at the highest market that the payout prepares for. That is 0.02 BTC by default. A withdrawal that would take it waits for a sweep first.
 
 If the reserve cannot pay for that sweep, the withdrawal is paid all the same. The other choice was to hold it for the sake of later ones, and either choice stops some withdrawal that a different future would have let through. The baton can then still be drained, with a reserve of under a few sweeps' cost.
-The status now says `reserve_empty` for that, under any rules, and the top-up that it asks for ends the wait.
+The status now says `reserve_empty` for that, under any rules, and the top-up that it asks for ends the wait. Users' fees do not, so `fees_end_the_wait_behind_a_baton_that_was_drained_all_the_same` is expected to fail.
 
 **Cost.** Nothing with a reserve of over 0.04 BTC. Below that, such a withdrawal waits two blocks for a sweep that the next one would have needed.
 

@@ -16,6 +16,11 @@ Fee outputs keep the old bound, which the books check. If they are what is lacki
 
 **Cost.** At most that one small payout. The books and the judges always allowed a payout all the fees that it books, so no bound on waste has risen. `/v1/vault` still shows the fees only once they are booked.
 
+## Still open
+
+An independent test of the fix pointed out that fees from after a withdrawal cannot pay for the sweep that it needs. Only the payout that pays it can book them. A cure needs a commitment that states those fees apart from the unpaid withdrawals' own, which every judge recomputes.
+The status asks for a top-up, which ends the wait. `fees_that_are_paid_while_a_withdrawal_waits_for_a_sweep_end_its_wait` is expected to fail.
+
 ## Tests
 
 `a_payout_may_spend_the_sealed_fees_that_it_books` and `fees_that_are_paid_while_a_withdrawal_waits_end_its_wait`. `fees_behind_a_withdrawal_that_stays_unpaid_are_not_spent` guards the bound, and passes without the fix.

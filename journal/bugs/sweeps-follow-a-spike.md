@@ -14,6 +14,17 @@ The cap is one of the bounds of a patient sweep's [claim](../one-bidder.md). Dev
 
 **Cost.** None in fees. The fee outputs lie idle until the market falls or someone needs their batch, and payouts cannot spend them meanwhile. They hold at most half of the reserve above its floor. Five devices of release 0.4.0 can still have such sweeps signed.
 
-## Test
+With two of five devices on that release, one such sweep was mined where there had been 31.
 
-`funded_sweeps_that_nobody_waits_for_sit_out_a_market_over_the_cap`
+## Late deposits got round it
+
+An independent test of the fix sent one deposit of 0.05 BTC to the old address in each block. Each made its whole batch urgent, so 14 deposits took 1,508 other UTXOs along, for 1.15 BTC.
+
+Under [version 4](../fourth-rules.md) such a batch now holds only its deposits and top-ups while the posted price is over the cap. We did not make that a choice of the coordinator, which could then spend every fee output on one coin.
+The batch stays whole while a withdrawal waits for a sweep, or a deposit in each block could take the one fee output that was sent for it. Signers whose seals differ can disagree on that for a moment, and the coordinator then tries again.
+
+The price is posted a block after the spike, and not at all for a rise of under 40%. So one whole batch can still go, and more in a market of up to 1.4 times the cap.
+
+## Tests
+
+`funded_sweeps_that_nobody_waits_for_sit_out_a_market_over_the_cap` and `over_the_cap_late_deposits_take_no_other_coin_along_and_no_fee_output_from_a_withdrawal`

@@ -150,6 +150,11 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
+    /// Whether a late deposit or a top-up is swept without the rest of its batch while the posted price is over `fee_cap`.
+    pub fn sweeps_latecomers_alone(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
     pub fn requires_annex(self) -> bool {
         self.includes(Self::THIRD)

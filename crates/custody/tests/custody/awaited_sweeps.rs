@@ -1,6 +1,7 @@
 //! A sweep that someone waits for is as urgent as a payout. Any other is cheap, and waits out a spike.
 
 use basalt::{Rate, filler};
+use bitcoin::{Amount, OutPoint, TxOut};
 use chain::Params;
 use chain::testing::{account, device};
 use cosign::protocol::message::Message;
@@ -53,6 +54,12 @@ fn is_paid(bench: &Bench) -> bool {
     bench.paid() == bench.requested
 }
 
+fn deposit_late(bench: &mut Bench, rate: u64) -> OutPoint {
+    let script_pubkey = chain::deposit_memo(&[(account(1).key(), Sats(COIN / 20))]);
+    let outputs = [bench.vault(0).output(Sats(COIN / 20)), TxOut { value: Amount::ZERO, script_pubkey }];
+    bench.send_at(&outputs, Some(rate))
+}
+
 fn after_a_crowded_handover() -> Bench {
     let mut bench = vault(300, Params::default());
     crowd(&mut bench);
@@ -75,9 +82,7 @@ fn in_full_blocks_only_the_sweep_that_a_withdrawal_needs_bids_for_the_next() {
 #[test]
 fn so_does_that_of_a_late_deposit() {
     let mut bench = after_a_crowded_handover();
-    let memo = chain::deposit_memo(&[(account(1).key(), Sats(COIN))]);
-    let memo = bitcoin::TxOut { value: bitcoin::Amount::ZERO, script_pubkey: memo };
-    let deposit = bench.send_at(&[bench.vault(0).output(Sats(COIN)), memo], Some(30));
+    let deposit = deposit_late(&mut bench, 30);
     mine_a_crowded_block(&mut bench);
     assert_eq!(
         blocks_until(&mut bench, mine_a_crowded_block, |it| it.ledger.confirmed(&deposit).is_none()),
@@ -136,6 +141,23 @@ fn funded_sweeps_that_nobody_waits_for_sit_out_a_market_over_the_cap() {
     assert!(bench.coins_at(0).len() > 100);
     bench.set_market(110);
     blocks_until(&mut bench, |it| it.mine_slowly(1), |it| it.coins_at(0).is_empty());
+}
+
+#[test]
+fn over_the_cap_late_deposits_take_no_other_coin_along_and_no_fee_output_from_a_withdrawal() {
+    let mut bench = handed_over_into_a_spike(vault(500, Params::default()), 110, 1_200);
+    let left = |bench: &Bench| bench.coins_at(0).into_iter().filter(|&it| it == COIN).count();
+    let with_a_deposit = |bench: &mut Bench| {
+        deposit_late(bench, 1_300);
+        bench.mine_slowly(1);
+    };
+    let before = left(&bench);
+    (0..10).for_each(|_| with_a_deposit(&mut bench));
+    assert_eq!(left(&bench), before);
+    assert!(bench.coins_at(0).into_iter().filter(|&it| it == COIN / 20).count() <= 3, "deposits wait");
+
+    bench.save(&[100 * COIN]);
+    assert!(blocks_until(&mut bench, with_a_deposit, is_paid) <= 5);
 }
 
 #[test]

@@ -73,7 +73,6 @@ fn no_withdrawal_leaves_the_baton_too_little_to_fund_a_sweep() {
 fn unless_the_reserve_cannot_pay_for_that_sweep_and_then_a_top_up_is_asked_for() {
     let mut bench = drained(Bench::newest, 4_000);
     assert_eq!(bench.coins_at(0), [COIN, COIN]);
-    bench.open_accounts(ACCOUNTS);
     bench.set_market(60);
     bench.save(&[COIN / 2]);
     assert_eq!((is_all_paid(&mut bench), bench.delay()), (false, Some(Delay::ReserveEmpty)));
@@ -81,4 +80,26 @@ fn unless_the_reserve_cannot_pay_for_that_sweep_and_then_a_top_up_is_asked_for()
     bench.send(&[bench.vault(1).output(Sats(COIN / 100))]);
     bench.mine(BURIED_DEPTH);
     assert!(is_all_paid(&mut bench), "{:?}", bench.delay());
+}
+
+#[test]
+#[should_panic(expected = "only a top-up ends the wait")]
+fn fees_end_the_wait_behind_a_baton_that_was_drained_all_the_same() {
+    let mut bench = drained(Bench::newest, 4_000);
+    bench.open_accounts(ACCOUNTS);
+    bench.set_market(60);
+    bench.save(&[COIN / 2]);
+    assert!(is_all_paid(&mut bench), "only a top-up ends the wait");
+}
+
+#[test]
+#[should_panic(expected = "only a top-up ends the wait")]
+fn fees_that_are_paid_while_a_withdrawal_waits_for_a_sweep_end_its_wait() {
+    let params = Params { reserve_target: Sats(COIN), ..Params::default() };
+    let mut bench = Bench::newest(&[COIN; 3], RESERVE, params);
+    bench.hand_over();
+    bench.set_market(60);
+    bench.save(&[3 * COIN / 2]);
+    bench.open_accounts(ACCOUNTS);
+    assert!(is_all_paid(&mut bench), "only a top-up ends the wait");
 }

@@ -28,7 +28,7 @@ use super::funding::Need;
 use super::refusal::{Refusal, require};
 use super::sizes::batch_len;
 use super::spend::{Spend, VAULT_OUTPUT_BYTES, fullest_script, spend_size};
-use super::{consolidation, fee_outputs, funding, late_deposits, top_ups};
+use super::{consolidation, fee_outputs, funding, late_deposits, payout, top_ups};
 use crate::view::chains::View;
 
 /// What a coordinator chooses about a sweep. Its one output is not among the choices, and nor is any coin that is worth more than a connector.
@@ -62,8 +62,28 @@ pub fn batches<'a>(view: &View<'a>, from: &Vault) -> Box<dyn Iterator<Item = Bat
     let planner = Planner::as_posted(view.genesis, view.books);
     match from.into() {
         address if address == planner.to => Box::new(consolidations(planner)),
-        address => Box::new(of_retired(planner, address)),
+        address => {
+            let view = *view;
+            Box::new(of_retired(planner, address).map(move |it| without_riders(&view, address, it)))
+        }
     }
+}
+
+/// Over the cap, a top-up or a late deposit takes no other coin along. One small deposit in each block would otherwise move the whole recycle
+/// at the spike's price.
+///
+/// The batch stays whole while withdrawals wait for sweeps, or such deposits could take every fee output that was sent for those.
+fn without_riders(view: &View, address: Address, mut batch: Batch) -> Batch {
+    let price = view.books.baton().prices.rate;
+    if batch.is_awaited
+        && view.books.rules().sweeps_latecomers_alone()
+        && price > view.params().fee_cap
+        && payout::awaited(view, price, SpendPath::KeyPath) == Sats::ZERO
+    {
+        let awaited = awaited(&Planner::as_posted(view.genesis, view.books), address);
+        batch.coins.retain(|coin| awaited.contains(coin));
+    }
+    batch
 }
 
 fn consolidations(planner: Planner) -> impl Iterator<Item = Batch> {

@@ -30,7 +30,7 @@ pub(super) struct Work {
     funding: Sats,
 }
 
-/// How much the saved withdrawals need from old addresses, if their payouts go by `spend_path` at `rate`. Only coordinators ask, to know
+/// How much the saved withdrawals need from old addresses, if their payouts go by `spend_path` at `rate`. It only says
 /// which sweeps are urgent. So it may be a little too much, but it is never zero while the next withdrawal waits for a sweep.
 pub fn awaited(view: &View, rate: FeeRate, spend_path: SpendPath) -> Sats {
     let (relies_on, params) = (view.payable(), &view.params());
