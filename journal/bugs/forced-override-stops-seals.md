@@ -14,6 +14,8 @@ A device answers only while it offers a block. A forced one offers again once a 
 
 Each status now names one command, and the safest first. `--without-members` appears only once a plain override waits for the members, and each waiver comes with what it can lose.
 
+An independent review of that change found two statuses that led nowhere. A device without a record counted silent devices as disks that could be confirmed, and so never named the override. It now counts only those that answer. And a restored disk was shown only the command that it must not use. The status cannot tell such a disk from an intact one, so it names one command for each.
+
 A lead from the same test proved true. An override that named too low a block was not refused while five devices were ready, and cold ones that were vouched for counted as ready. They no longer do.
 
 ## Cost

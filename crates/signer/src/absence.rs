@@ -31,7 +31,7 @@ pub struct Absence {
     pub is_cold: bool,
     /// Whether its disk has a record that its operator could confirm.
     pub has_record: bool,
-    /// Whether enough other devices may have records to bring it back.
+    /// Whether the other devices that answer have enough records to bring it back, and some of those are still cold.
     pub may_others_confirm: bool,
     /// Whether it knows of no final block.
     pub is_network_new: bool,
@@ -78,7 +78,7 @@ pub enum Obstacle {
 /// The safest command that gets a device on. None of them waives the members' word, which only an override that waits for it offers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Remedy {
-    /// It risks nothing if the disk is intact.
+    /// It risks nothing if the disk is intact. Only the operator knows that, so the text names the plain override for a restored one.
     ConfirmDisk,
     /// The same, at other devices, which then bring this one back.
     ConfirmOtherDisks,
@@ -109,7 +109,8 @@ impl fmt::Display for Remedy {
         match self {
             Self::ConfirmDisk => write!(
                 f,
-                ", and its disk has not been restored or replaced since it was last warm, run `{CONFIRM_COMMAND}`"
+                ", and its disk has not been restored or replaced since it was last warm, run `{CONFIRM_COMMAND}`; if it has been, and \
+                 too few other disks can be confirmed, run `{OVERRIDE_COMMAND} --block HEIGHT:HASH` instead"
             ),
             Self::ConfirmOtherDisks => write!(
                 f,
@@ -185,8 +186,7 @@ impl Signer {
             wait,
             is_cold,
             has_record,
-            may_others_confirm: chain.federation().devices().len() - new_disks.len()
-                >= state.witnesses_needed(chain),
+            may_others_confirm: may_others_confirm(state, chain, own),
             is_network_new: chain.sealed().height == Height::ZERO,
             needs_operator: now >= needs_operator_at(state, chain, own, wait, is_able && !is_overdue),
             members: state.shortfall(chain),
@@ -235,6 +235,13 @@ fn needs_operator_at(state: &State, chain: &Chain, own: Key, wait: Wait, expects
         Wait::BuriedPayout => Millis::MAX,
         _ => state.old_words_expire_at() + LONGEST_WAIT,
     }
+}
+
+fn may_others_confirm(state: &State, chain: &Chain, own: Key) -> bool {
+    let others = chain.federation().devices().iter().filter(|&&device| device != own);
+    let recorded =
+        Vec::from_iter(others.filter_map(|it| state.answers.of(it)).filter(|it| it.testimony.has_record));
+    recorded.len() >= state.witnesses_needed(chain) && recorded.iter().any(|it| !it.testimony.is_warm)
 }
 
 /// Whether a rival of `block` is deep.

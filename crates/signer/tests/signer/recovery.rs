@@ -472,12 +472,14 @@ fn a_founder_that_discards_its_record_waits_for_its_old_words_like_any_other_dev
 
 #[test]
 fn each_status_names_one_command_and_only_the_last_resort_waives_a_safeguard() {
-    let remedy = |bench: &mut Bench, wiped: usize| {
+    let remedy = |bench: &mut Bench, recorded: usize| {
         bench.now += Millis(100_000);
-        bench.hear(1..=wiped, &Testimony { is_warm: false, has_record: false, ..bench.witness() });
+        bench.hear(1..=recorded, &Testimony { is_warm: false, ..bench.witness() });
         let absence = bench.signer.absence(&bench.chain, bench.now).unwrap();
         let text = absence.to_string();
-        assert_eq!(text.matches("`larkspur ").count(), 1, "{text}");
+        let (if_intact, if_restored) = text.split_once("if it has been,").unwrap_or((&text, ""));
+        assert_eq!(if_intact.matches("`larkspur ").count(), 1, "{text}");
+        assert_eq!(if_restored.contains("device override"), absence.is_cold && absence.has_record, "{text}");
         assert!(!text.contains("--without-members"), "{text}");
         assert_eq!(text.contains("--force"), text.contains("can lose saved withdrawals"), "{text}");
         absence.remedy().unwrap()
@@ -485,8 +487,8 @@ fn each_status_names_one_command_and_only_the_last_resort_waives_a_safeguard() {
     let mut bench = Bench::cold();
     assert_eq!(remedy(&mut bench, 0), Remedy::FoundAnew);
     bench.seal();
-    assert_eq!(remedy(&mut bench, 6), Remedy::ConfirmOtherDisks);
-    assert_eq!(remedy(&mut bench, 7), Remedy::Override);
+    assert_eq!(remedy(&mut bench, 8), Remedy::ConfirmOtherDisks);
+    assert_eq!(remedy(&mut bench, 7), Remedy::Override, "silent devices confirm nothing");
 
     bench.signer.vouch_for(bench.chain.sealed());
     bench.step();

@@ -208,7 +208,7 @@ fn devices_wait_while_over_a_third_has_attested_a_rival_and_the_command_in_the_a
     expect_to_stay_cold(cluster);
     let alarm = absence(cluster, FIRST).unwrap().to_string();
     assert!(alarm.contains("4 have attested a rival") && alarm.contains("confirm-disk"), "{alarm}");
-    assert!(!alarm.contains("override"), "{alarm}");
+    assert!(!alarm.contains("--without-members"), "{alarm}");
 
     cluster
         .devices()
