@@ -12,6 +12,8 @@ Leaving a branch that nobody else has was built for networks whose blocks anyone
 
 Where blocks take a key or real work, the lost block was really mined, so the node keeps it and waits for a branch with more work. Elsewhere a pruning node goes back only to its oldest checkpoint, if the server has got that far.
 
+At first no node ever left such a branch. That kept a device out for as long as its server's lost branch was ahead, which the case of [a false Basalt height](rebooted-device-keeps-a-false-mark.md) showed. A node that does not prune now leaves a branch that is six or more blocks ahead, as it did before. `a_node_leaves_a_branch_with_signed_blocks_too_if_that_is_far_ahead` shows that.
+
 ## Cost
 
 A node whose server has lost a signed block is unready until Basalt has mined two more, or the server has found the block again.

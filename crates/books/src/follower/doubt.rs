@@ -33,6 +33,12 @@ impl Follower {
         self.doubt.is_some()
     }
 
+    /// By how many blocks.
+    pub fn blocks_ahead_of_server(&self) -> u32 {
+        let both = self.books().zip(self.doubt);
+        both.map_or(0, |(books, doubt)| books.height().0.saturating_sub(doubt.servers_tip.0))
+    }
+
     /// Whether the devices have not reached the end of that branch either.
     pub fn is_ahead_of_devices(&self) -> bool {
         self.doubt.is_some_and(|it| it.are_devices_lower)

@@ -1,5 +1,6 @@
 //! Leaving a longer branch that only a faulty Basalt server has shown, on a network whose blocks anyone can forge. Where blocks take a key
-//! or real work, such a branch was really mined, so the node waits until another has more work.
+//! or real work, such a branch was really mined, so the node waits until another has more work. It leaves even that one if the wait
+//! would take an hour or more, unless it prunes.
 //!
 //! After the repair the server shows the shorter branch again. So does one with an old disk, and Basalt cannot tell the two apart.
 //! The other signers can.
@@ -9,7 +10,7 @@
 //! such alarm. Those pay without this node, which therefore lets nothing more be paid by joining them.
 
 use chain::Lookup::Found;
-use chain::{Chain, MAX_CLOCK_SKEW};
+use chain::{BURIED_DEPTH, Chain, MAX_CLOCK_SKEW};
 use primitives::{BasaltHeight, Millis, Now};
 
 use super::{Awaits, Custody};
@@ -22,7 +23,9 @@ impl Custody {
 
     /// Call it after each answer about a block, before the next is asked for.
     pub(super) fn leave_false_branch(&mut self, chain: &Chain, now: Now) {
-        if self.follower.proof().stops_forgers() {
+        let is_worth_waiting = chain.prunes() || self.follower.blocks_ahead_of_server() < BURIED_DEPTH;
+        if self.follower.proof().stops_forgers() && is_worth_waiting {
+            self.branch_doubted_since = None;
             return;
         }
         if self.is_halt_false(chain, now) || (self.recovery.is_none() && self.follower.is_ahead_of_devices())

@@ -100,7 +100,11 @@ fn rejoin_below_a_false_height(stop: fn(&mut Cluster, HostId)) {
 
 /// The servers of `hosts` show a longer branch that undoes nothing, and then the true one again. Returns the false tip too.
 fn mislead_and_repair(hosts: &[HostId]) -> (Trial, Option<bitcoin::BlockHash>) {
-    let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
+    mislead_and_repair_on(Topology::default(), hosts)
+}
+
+fn mislead_and_repair_on(topology: Topology, hosts: &[HostId]) -> (Trial, Option<bitcoin::BlockHash>) {
+    let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..topology }, 0);
     let cluster = &mut trial.cluster;
     run_until(cluster, |it| hosts.iter().all(|&host| it.is_ready(host)));
     let mut branch = cluster.ledger().clone();
@@ -132,6 +136,13 @@ fn a_node_leaves_a_longer_false_branch_that_undid_no_credit() {
         trial.work_for(seconds(10)).unwrap();
         trial.finish().unwrap();
     }
+}
+
+#[test]
+fn a_node_leaves_a_branch_with_signed_blocks_too_if_that_is_far_ahead() {
+    let (device, topology) = (HostId(0), Topology { signs_blocks: true, ..Topology::default() });
+    let (Trial { cluster, .. }, false_tip) = &mut mislead_and_repair_on(topology, &[device]);
+    run_until(cluster, |it| basalt_tip(it, device) != *false_tip && crate::loss::is_back(it, device));
 }
 
 #[test]
