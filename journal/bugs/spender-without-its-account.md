@@ -22,3 +22,9 @@ The wallet now appends to a spender's key file. A key that is restored from its 
 ## Tests
 
 `a_key_that_has_signed_for_an_account_signs_nothing_until_one_is_named`.
+
+## The independent attack
+
+A key that was copied to a second machine before its first use had no note, and cancelled in its own account there.
+`wallet new` now writes the note if an account is named in the environment, as the guide has it. For other keys, the wallet looks at who has sent the key its money, and asks whether the key has signed for that account.
+That costs one call for each command that names no account, and needs the index. An appointment alone does not count, since a stranger could stop anyone's scripts with one.

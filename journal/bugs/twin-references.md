@@ -19,8 +19,14 @@ We considered keeping saved rows in the outbox, so that this needs no index. At 
 
 ## Cost
 
-A new reference takes up to six lookups, and a plain number about sixty, in calls of 1,000. Without the index, a rewritten date under `--exact-references` is found only while its first payment is unsaved.
+A new reference takes three lookups for one word and up to 29 for three, and a plain number about sixty, in calls of 1,000. Without the index, a rewritten date under `--exact-references` is found only while its first payment is unsaved.
 
 ## Tests
 
 `no_flag_and_no_command_uses_the_twin_of_a_used_reference` and `a_rewritten_value_is_told_from_the_next_of_its_series`.
+
+## The independent attack
+
+`PO-12A` was paid after `PO-12a`, and `07` after `007`. The search tried five casings of the whole text, and padded only a bare number.
+It now tries three casings of each of up to three words, pads any number, and reads the account's newest 100 requests for a single payment too. The test is `each_usual_spelling_is_asked_for_by_name`.
+Only a chain that compared references without their case could find every spelling.

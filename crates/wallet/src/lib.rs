@@ -283,6 +283,10 @@ impl Wallet {
         self.refuse_to_overwrite()?;
         let file = self.key_file.display();
         keyfile::write(&self.key_file, std::slice::from_ref(secret))?;
+        // A key that is made beside another account is meant to be its spender, and may be copied before it first signs.
+        if let Some(account) = self.watched.filter(|&it| it != secret.key()) {
+            self.note_as_spender(secret.key(), account);
+        }
         let account = Bech32Key(secret.key());
         let rows = [
             ("account", account.to_string()),

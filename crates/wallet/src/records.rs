@@ -87,9 +87,7 @@ impl Wallet {
     /// Every command that signs or sends a request checks it against these. They hold the wallet's lock until they are dropped.
     pub(crate) async fn records_for_signing(&self) -> anyhow::Result<Records> {
         if self.watched.is_none() {
-            let (key, entries) = (self.owner()?, self.outbox().await?.read()?);
-            let as_spender = entries.values().map(|it| &it.request).find(|it| it.spender == Some(key));
-            self.check_that_the_account_is_clear(as_spender.map(|it| it.account))?;
+            self.check_that_the_account_is_clear(self.seen_as_spender(self.owner()?).await?)?;
         }
         let can_sign = self.has_key_of(self.owner()?)? || self.as_spender().await?.is_some();
         let lock = if can_sign { self.outbox().await?.lock()? } else { None };

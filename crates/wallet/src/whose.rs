@@ -3,9 +3,11 @@
 //! Such a key also has an account of its own, with references of its own. A command that named no account would pay a row again
 //! from that, or cancel a reference there and leave the real one to be paid.
 
+use std::collections::BTreeSet;
 use std::fs;
 
-use primitives::{Bech32Key, Key};
+use api::{EntryKind, PageQuery};
+use primitives::{Bech32Key, Key, Sats};
 
 use crate::Wallet;
 use crate::files::text_if_there;
@@ -13,6 +15,9 @@ use crate::outbox::folder_of;
 use crate::output::advise;
 
 const NOTE: &str = "spender of ";
+/// Every payment that names no account pays for these calls.
+const NEWEST_ENTRIES: usize = 50;
+const NEWEST_SENDERS: usize = 3;
 
 impl Wallet {
     /// The note goes into the key file, so that a copy has it, and beside that, since the file may be read-only or deployed afresh.
@@ -28,9 +33,8 @@ impl Wallet {
         }
     }
 
-    /// Fails if no account is named, and the key has signed for another's. Release 0.4.0 left no note, but its outbox may show
-    /// that, as `in_outbox`.
-    pub(crate) fn check_that_the_account_is_clear(&self, in_outbox: Option<Key>) -> anyhow::Result<()> {
+    /// Fails if no account is named, and the key has signed for another's. Without a note, the caller may have `seen` that.
+    pub(crate) fn check_that_the_account_is_clear(&self, seen: Option<Key>) -> anyhow::Result<()> {
         if self.watched.is_some() {
             return Ok(());
         }
@@ -38,9 +42,9 @@ impl Wallet {
         let notes =
             keyfile::comments(&self.key_file)?.into_iter().chain(text_if_there(&self.spenders_note(key))?);
         let noted = notes.filter_map(|it| Some(it.strip_prefix(NOTE)?.to_owned())).next_back();
-        let Some(account) = noted.or(in_outbox.map(|it| Bech32Key(it).to_string())) else { return Ok(()) };
+        let Some(account) = noted.or(seen.map(|it| Bech32Key(it).to_string())) else { return Ok(()) };
         let problem = format!(
-            "{} has signed for the account {account}, and no account is named",
+            "{} is a spender's key for the account {account}, and no account is named",
             self.key_file.display()
         );
         let advice = format!(
@@ -48,6 +52,34 @@ impl Wallet {
             Bech32Key(key)
         );
         Err(advise(problem, advice).into())
+    }
+
+    /// The account for which this key has signed, if the outbox or the chain shows one. A copy that was made before the key's first use
+    /// has no note, and nor has a key that only release 0.4.0 has used.
+    pub(crate) async fn seen_as_spender(&self, key: Key) -> anyhow::Result<Option<Key>> {
+        let entries = self.outbox().await?.read()?;
+        if let Some(entry) = entries.values().find(|it| it.request.spender == Some(key)) {
+            return Ok(Some(entry.request.account));
+        }
+        // No route leads from a spender to its account, but that is where its money comes from. Only a node with the index shows it.
+        let history =
+            self.node.account_history(key, PageQuery { from: None, limit: Some(NEWEST_ENTRIES) }).await;
+        let history = history.map(|it| it.items).unwrap_or_default();
+        let transfers = history.iter().filter(|it| it.kind == EntryKind::Transfer && it.account.0 != key);
+        if let Some(own) = transfers.clone().find(|it| it.signer == Some(Bech32Key(key))) {
+            return Ok(Some(own.account.0));
+        }
+        for account in BTreeSet::from_iter(transfers.map(|it| it.account.0).take(NEWEST_SENDERS)) {
+            // Any stranger can appoint the key, so only its own signatures count.
+            if self
+                .spender(account, key)
+                .await?
+                .is_some_and(|it| it.spent > Sats::ZERO || !it.revoked && it.available < it.daily_limit)
+            {
+                return Ok(Some(account));
+            }
+        }
+        Ok(None)
     }
 
     /// The outbox goes by the key file's name, so it can hold the notes of a key that was there before.

@@ -358,9 +358,16 @@ async fn a_key_that_has_signed_for_an_account_signs_nothing_until_one_is_named()
     exchange.run(&format!("transfer 90000sat {hot} --reference float --wait --key hot.key")).await.unwrap();
     fs::copy(network.path("hot.key"), network.path("copy.key")).unwrap();
     network.write("hot.key", &as_deployed);
+    fs::copy(network.path("hot.key"), network.path("unused.key")).unwrap();
+    let mut making = network.command(&["wallet", "new", "--key", "next.key"]);
+    assert!(making.env("LARKSPUR_ACCOUNT", exchange.account.to_string()).output().unwrap().status.success());
     write_list(network, 0..1, "");
 
-    for key in ["hot.key", "copy.key"] {
+    // Only the first node has the index.
+    for (key, node) in
+        [("hot", "device-2"), ("copy", "device-2"), ("next", "device-2"), ("unused", "device-1")]
+    {
+        let key = format!("{key}.key --node {}", network.url(node));
         for command in [
             "withdraw 9000sat @ --reference rent",
             "pay list.csv --total=# --yes",

@@ -21,6 +21,12 @@ use crate::{Wallet, with_retries};
 const SPELLINGS_PER_PAGE: usize = 20_000;
 /// How far back the account's requests are searched for what a date or the like was made of.
 const PAGES_FOR_VALUES: usize = 100;
+/// A single payment reads only so many, since a script makes many of those.
+const NEWEST_FOR_ONE: usize = 100;
+/// Each word triples the spellings.
+const MOST_WORDS: usize = 3;
+/// A spreadsheet strips any padding. A program that changes its own pads to no more digits than a 64-bit number has.
+const USUAL_WIDTH: usize = 20;
 /// A spreadsheet replaces a number's further digits with zeros.
 const DIGITS_KEPT: usize = 15;
 /// A date without its format shows as its number of days since 1900. These are the years 2000 to 2099.
@@ -55,28 +61,37 @@ fn plain(reference: &str) -> String {
     number_in(reference).unwrap_or(reference).to_ascii_lowercase()
 }
 
-/// The twins that are worth asking a node for by name.
-pub(crate) fn other_spellings(reference: &str) -> Vec<String> {
+/// With each word in small letters, in capitals or capitalized. A hash has too many words for that, and is one word here.
+fn casings(reference: &str) -> Vec<String> {
     let with_first = |text: &str, change: fn(&str) -> String| {
         text.split_at_checked(1).map(|(first, rest)| change(first) + rest).unwrap_or_default()
     };
+    let of_word = |word: &str| {
+        let small = word.to_ascii_lowercase();
+        BTreeSet::from([with_first(&small, str::to_ascii_uppercase), word.to_ascii_uppercase(), small])
+    };
+    let runs = reference.as_bytes().chunk_by(|a, b| a.is_ascii_alphabetic() == b.is_ascii_alphabetic());
+    let mut runs = Vec::from_iter(runs.map(|it| of_word(&String::from_utf8_lossy(it))));
+    if runs.iter().filter(|it| it.len() > 1).count() > MOST_WORDS {
+        runs = vec![of_word(reference)];
+    }
+    let mut all = runs.iter().fold(vec![String::new()], |heads, run| {
+        heads.iter().flat_map(|head| run.iter().map(move |it| format!("{head}{it}"))).collect()
+    });
+    all.extend([str::to_ascii_uppercase, str::to_ascii_lowercase].map(|it| with_first(reference, it)));
+    all
+}
+
+/// The twins that are worth asking a node for by name.
+pub(crate) fn other_spellings(reference: &str) -> Vec<String> {
     let mut spellings = match number_in(reference) {
-        Some(number) if number == reference => {
-            let padded = (number.len() + 1..=Reference::MAX_BYTES).map(|width| format!("{number:0>width$}"));
-            Vec::from_iter(padded.chain([
-                format!("+{number}"),
-                format!("{number}.0"),
-                format!("{number}.00"),
-            ]))
+        Some(number) => {
+            let widest = if could_rewrite(reference) { USUAL_WIDTH } else { Reference::MAX_BYTES };
+            let padded = (number.len() + 1..=widest).map(|width| format!("{number:0>width$}"));
+            let others = [number.into(), format!("+{number}"), format!("{number}.0"), format!("{number}.00")];
+            Vec::from_iter(padded.chain(others))
         }
-        Some(number) => vec![number.into()],
-        None => vec![
-            plain(reference),
-            reference.to_ascii_uppercase(),
-            with_first(&plain(reference), str::to_ascii_uppercase),
-            with_first(reference, str::to_ascii_uppercase),
-            with_first(reference, str::to_ascii_lowercase),
-        ],
+        None => casings(reference),
     };
     spellings.sort();
     spellings.dedup();
@@ -182,13 +197,15 @@ impl Wallet {
     ) -> anyhow::Result<Vec<(String, Terms)>> {
         let spellings =
             || references.iter().flat_map(|&it| other_spellings(it).into_iter().chain([it.into()]));
-        let least_pages = match source {
-            Source::CommandLine => 0,
-            Source::File if references.iter().any(|it| could_rewrite(it)) => PAGES_FOR_VALUES,
-            Source::File => 1,
+        let pages = spellings().count() / SPELLINGS_PER_PAGE;
+        let (pages, limit) = match source {
+            Source::CommandLine => (1, NEWEST_FOR_ONE),
+            Source::File if references.iter().any(|it| could_rewrite(it)) => {
+                (pages.max(PAGES_FOR_VALUES), MAX_PAGE)
+            }
+            Source::File => (pages.max(1), MAX_PAGE),
         };
-        let pages = least_pages.max(spellings().count() / SPELLINGS_PER_PAGE);
-        let (mut used, are_all) = self.newest_references(records, pages).await;
+        let (mut used, are_all) = self.newest_references(records, pages, limit).await;
         if !are_all {
             used.extend(
                 self.used_among(records, spellings()).await?.into_iter().map(|it| (it, Terms::default())),
@@ -202,9 +219,14 @@ impl Wallet {
     }
 
     /// Also says whether those are all. They are not if the account's requests fill more pages, or the node keeps no index.
-    async fn newest_references(&self, records: &Records, most_pages: usize) -> (Vec<(String, Terms)>, bool) {
+    async fn newest_references(
+        &self,
+        records: &Records,
+        most_pages: usize,
+        limit: usize,
+    ) -> (Vec<(String, Terms)>, bool) {
         let read = async |from| {
-            let page = PageQuery { from, limit: Some(MAX_PAGE) };
+            let page = PageQuery { from, limit: Some(limit) };
             self.node.account_requests(records.account.key, RequestsQuery::default(), page).await
         };
         let (mut pages, mut references) = (Pages::of_requests(), Vec::new());
@@ -251,6 +273,21 @@ impl Wallet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_usual_spelling_is_asked_for_by_name() {
+        for pair in [
+            ["PO-12a", "PO-12A"],
+            ["INV-2027-Jan", "inv-2027-JAN"],
+            ["007", "07"],
+            ["7.0", "+7"],
+            ["1a2b3c4d", "1A2B3C4D"],
+        ] {
+            for [new, old] in [pair, [pair[1], pair[0]]] {
+                assert!(other_spellings(new).contains(&old.into()), "{new}");
+            }
+        }
+    }
 
     #[test]
     fn a_rewritten_value_is_told_from_the_next_of_its_series() {
