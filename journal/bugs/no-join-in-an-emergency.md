@@ -20,4 +20,4 @@ A proof of a balance is one file with the same bound, and still cannot be made i
 
 ## Test
 
-`a_snapshot_that_is_too_far_back_for_one_proof_is_reached_by_whole_pages` in `join/src/joiner.rs` has the joiner's side. The peer's side needs 12,000 blocks, and was run only on real processes.
+`a_snapshot_that_is_too_far_back_for_one_proof_is_reached_by_whole_pages` in `join/src/joiner.rs` has the joiner's side. `join/src/proof.rs` has the peer's, and `a_balance_can_be_proved_in_an_emergency`, which is expected to fail.

@@ -16,10 +16,12 @@ Pruning nodes could stay unready while they see no archive. That does not help, 
 
 A node that keeps all blocks asks its peers for block 1, with the question that release 0.4.0 already answers. Once one has sent it, only that one is asked, once a minute. When it leaves, all are asked at once, so the alarm `last_copy` is up before the last pruning node is ready again. The runbook forbids a wipe during an alarm, and now names this one.
 
+At first any peer with block 1 counted. An independent test of the fix had the last two archives turn pruning on within 17 days of each other, and neither saw the alarm. So a peer is now first asked whether it prunes. It could have declined the question for block 1 instead, but then it could not send that block to a node that is rescuing the last copy.
+
 ## Cost
 
 A network with one archive has a standing alarm, which is deserved. An archive whose own peers all prune has it too, until its operator lists another. A hostile peer can keep block 1 alone and hide the alarm, so this guards against mistakes and not against attacks.
 
-## Test
+## Tests
 
-`a_node_with_the_last_copy_of_the_old_blocks_says_so_until_another_has_them` in `testing/sim/tests/network/pruning.rs`.
+`a_node_with_the_last_copy_of_the_old_blocks_says_so_until_another_has_them` and `a_peer_that_prunes_is_no_second_copy_although_it_has_deleted_nothing_yet` in `testing/sim/tests/network/pruning.rs`.

@@ -243,8 +243,9 @@ impl Join {
         let (sources, now) = (&mut self.sources, node.now.steady);
         match (asked.question, &mut self.joiner) {
             (Question::Offer, _) => sources.note_offer(asked.peer, answer.as_ref()),
-            (Question::Blocks(first), _) if self.backfill.wanted.is_none() => {
-                self.other_copies.handle_answer(asked.peer, first, answer, now)
+            (Question::Prunes, _) => self.other_copies.handle_answer(asked, answer, node.chain, sources, now),
+            (Question::Blocks(_), _) if self.backfill.wanted.is_none() => {
+                self.other_copies.handle_answer(asked, answer, node.chain, sources, now)
             }
             (Question::Blocks(_), _) => self.backfill.handle_answer(asked, answer, node.chain, sources, now),
             (_, Some(joiner)) => joiner.handle_answer(asked, answer, sources, now),

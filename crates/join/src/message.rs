@@ -38,6 +38,8 @@ pub enum Question {
     Chunk(Digest),
     /// This sealed block and its nearest ancestors.
     Blocks(BlockId),
+    /// Will you delete your old blocks? Release 0.4.0 answers as one that will not.
+    Prunes,
 }
 
 /// The answer to the [`Question`] of the same name. Nothing in it has been checked.
@@ -55,6 +57,7 @@ pub enum Answer {
     Blocks(Vec<u8>),
     /// In place of a snapshot that is too far back. Release 0.4.0 takes it for no answer.
     Ancestors(Ancestors),
+    Prunes,
 }
 
 /// A message whose body has yet to be decoded.

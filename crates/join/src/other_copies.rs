@@ -2,14 +2,15 @@
 //!
 //! A wiped node that prunes never fetches them again. So wiping nodes in turn can leave one copy, and its operator must know that before
 //! wiping it. Old blocks are deleted oldest first and fetched newest first, so a peer that sends block 1 has them all, or is replaying them.
+//! It counts only if it does not prune, since it would otherwise delete them within weeks.
 
 use std::collections::BTreeMap;
 
 use chain::{Chain, Lookup};
-use primitives::{BlockId, Height, Millis, Sender};
+use primitives::{Height, Millis, Sender};
 
 use crate::message::{Answer, Question};
-use crate::sources::Sources;
+use crate::sources::{Asked, Sources};
 use crate::{backfill, timeouts};
 
 #[derive(Default)]
@@ -28,7 +29,7 @@ struct Inquiry {
     is_open: bool,
     due: Millis,
     failures: u32,
-    /// Whether it has said that it lacks the block. Release 0.3.0 has every block, and never answers.
+    /// Whether it has said that it prunes, or lacks the block. Release 0.3.0 has every block, and never answers.
     lacks: bool,
 }
 
@@ -58,13 +59,10 @@ impl OtherCopies {
         };
         let due = Vec::from_iter(self.peers.iter().filter(may_ask).map(|it| *it.0));
         // Until a block has committed to a snapshot, no node can lack the old blocks.
-        if !due.is_empty()
-            && chain.commitments().next().is_some()
-            && let Lookup::Found(first) = chain.id_at(Height(1))
-        {
+        if !due.is_empty() && chain.commitments().next().is_some() {
             for peer in due {
                 self.peers.entry(peer).and_modify(|it| it.is_open = true);
-                sources.ask(peer, Question::Blocks(first), now);
+                sources.ask(peer, Question::Prunes, now);
             }
         }
         if self.holder.is_none() && !self.are_missing && self.peers.values().any(|it| it.lacks) {
@@ -74,14 +72,19 @@ impl OtherCopies {
         }
     }
 
-    /// Takes the `answer` to the question for the `first` block. There is none if its time is up.
+    /// Takes the `answer` to one of its two questions. There is none if its time is up.
     pub(crate) fn handle_answer(
         &mut self,
-        peer: Sender,
-        first: BlockId,
+        Asked { peer, question, .. }: Asked,
         answer: Option<Answer>,
+        chain: &Chain,
+        sources: &mut Sources,
         now: Millis,
     ) {
+        let Lookup::Found(first) = chain.id_at(Height(1)) else { return };
+        if let (Question::Prunes, Some(Answer::Lacks)) = (question, &answer) {
+            return sources.ask(peer, Question::Blocks(first), now);
+        }
         let is_first = |bytes| {
             backfill::decode(bytes).is_some_and(|(_, blocks)| blocks.iter().any(|it| it.id() == first))
         };

@@ -75,3 +75,58 @@ fn first_of_chain(headers: &[Header], end: BlockId) -> Option<&Header> {
     let is_chain = headers.array_windows().all(|[parent, child]| child.parent == parent.hash());
     headers.first().filter(|_| is_chain && headers.last().map(Header::id) == Some(end))
 }
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+    use chain::testing::{Kept, Network, Setup, device, producer};
+    use chain::{Annex, CHAIN_VERSION, Genesis, Params, Rules, SignedSnapshot};
+    use primitives::Digest;
+    use vault::Seat;
+
+    use super::*;
+
+    const EPOCH: u64 = 2_880;
+
+    /// A chain whose seals stopped just after its first snapshot, and that has then outgrown a proof.
+    fn in_an_emergency() -> (Chain, Commitment) {
+        let setup = Setup::default();
+        let params = Params { epoch_blocks: EPOCH, ..setup.params };
+        let net = Network::with(Genesis { version: CHAIN_VERSION, params, ..Setup::default().genesis() });
+        let mut chain = net.chain();
+        net.grow(&mut chain, std::iter::repeat_n(0, EPOCH as usize + 2));
+        let closing = chain.header_at(Height(EPOCH)).unwrap();
+        let (basalt_block, root) = (bitcoin::BlockHash::all_zeros(), Digest([1; 32]));
+        let commitment =
+            Commitment { block: closing.id(), basalt_height: closing.basalt_height, basalt_block, root };
+        let digest = commitment.digest(net.id());
+        let devices = (0..11).map(|it| (Seat::Device(it), device(it.into()).sign(&digest)));
+        let members = (0..2).map(|it| (Seat::Member(it), producer(it.into()).sign(&digest)));
+        let signed = SignedSnapshot { commitment, signatures: devices.chain(members).collect() };
+        let body = Body { annex: Annex::with(Rules::NEWEST, Some(&signed), &[]), ..Body::default() };
+        let carrier = net.block(&chain.tip_header(), 0, body);
+        net.feed(&mut chain, [&carrier]);
+        chain.add_seal(net.seal(&chain, chain.tip())).unwrap();
+        custody::snapshots::keep(chain.store(), &commitment);
+        net.grow(&mut chain, std::iter::repeat_n(0, MAX_HEADERS + 100));
+        (chain, commitment)
+    }
+
+    #[test]
+    fn a_peer_leads_a_joiner_back_to_a_snapshot_from_before_an_emergency() {
+        let (chain, commitment) = in_an_emergency();
+
+        let further = Ancestors::of(&chain, chain.tip()).unwrap().check(chain.tip()).unwrap();
+
+        assert!(Ancestors::of(&chain, further).is_none());
+        assert_eq!(SnapshotProof::of(&chain, further).unwrap().check(further), Some(commitment));
+    }
+
+    /// The proof of a balance is made of one such proof, and has no pages.
+    #[test]
+    #[should_panic(expected = "the snapshot is too far back")]
+    fn a_balance_can_be_proved_in_an_emergency() {
+        let (chain, _) = in_an_emergency();
+        assert!(SnapshotProof::of(&chain, chain.tip()).is_some(), "the snapshot is too far back");
+    }
+}

@@ -83,6 +83,7 @@ impl Server {
 fn answer(chain: &Chain, question: Question) -> Option<Answer> {
     match question {
         Question::Offer => None,
+        Question::Prunes => chain.prunes().then_some(Answer::Prunes),
         Question::Steps(from) => Some(Answer::Steps(Trail::page(chain.store(), from))),
         Question::Snapshot(end) => {
             let proof = SnapshotProof::of(chain, end).map(Box::new).map(Answer::Snapshot);

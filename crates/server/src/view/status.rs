@@ -211,7 +211,7 @@ alarm("key_in_use_elsewhere", message, false)
 
     fn last_copy(&self) -> Option<Alarm> {
         self.replica.holds_the_last_copy().then(|| {
-            let message = "none of this node's peers has the old blocks, so it may hold the last copy; do not wipe it or let it prune \
+            let message = "none of this node's peers keeps the old blocks, so it may hold the last copy; do not wipe it or let it prune \
                            until another node without `prune` passes /readyz";
             Alarm { name: "last_copy".into(), message: message.into(), stops_signing: false }
         })

@@ -155,6 +155,7 @@ fn the_messages_of_joining() {
         Question::Manifest(root),
         Question::Chunk(root),
         Question::Blocks(block),
+        Question::Prunes,
     ];
     let basalt = bitcoin::constants::genesis_block(bitcoin::Network::Regtest);
     let proof = SnapshotProof { headers: vec![net.genesis.header()], body: Body::default() };
@@ -167,6 +168,7 @@ fn the_messages_of_joining() {
         Answer::Chunk(vec![7; 3]),
         Answer::Blocks(vec![0; 4]),
         Answer::Ancestors(join::Ancestors { headers: Vec::new() }),
+        Answer::Prunes,
     ];
     samples.bytes("a question with its number", &message::question(5, Question::Offer));
     samples.bytes("an answer with its number", &message::answer(5, &Answer::Lacks));

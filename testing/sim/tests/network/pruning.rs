@@ -267,6 +267,19 @@ fn a_node_with_the_last_copy_of_the_old_blocks_says_so_until_another_has_them() 
 }
 
 #[test]
+fn a_peer_that_prunes_is_no_second_copy_although_it_has_deleted_nothing_yet() {
+    let mut trial = old_network();
+    for host in trial.cluster.hosts().filter(|&it| it != ARCHIVE) {
+        trial.cluster.prune(host, Some(1_000));
+        run_until(&mut trial.cluster, |it| it.is_ready(host));
+    }
+
+    run_until(&mut trial.cluster, |it| it.replica(ARCHIVE).unwrap().holds_the_last_copy());
+
+    assert_eq!(chain(&trial.cluster, DEVICE).first_height(), Height::ZERO);
+}
+
+#[test]
 fn a_pruning_node_whose_server_loses_a_signed_block_keeps_its_books() {
     let mut trial = old_network();
     let host = follower(&trial.cluster);
