@@ -6,7 +6,7 @@
 //! follows from the handover's commitment, so the result still depends on Basalt's chain alone.
 //!
 //! Nobody signs during a rescan, so it must be quick, however late the handover is. It fetches only the blocks whose
-//! filter shows a payment to a new address or a spend from one. As a rule there is none. A pruning node may have its own [copy](crate::copies) of one.
+//! filter shows a payment to a new address or a spend from one. As a rule there is none. A pruning node may have its own copy of one.
 
 use bitcoin::{BlockHash, Txid};
 use chain::{Genesis, Rules};
