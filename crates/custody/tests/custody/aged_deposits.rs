@@ -11,6 +11,7 @@ use store::{MemoryStore, Store};
 use vault::RECLAIM_AFTER_BLOCKS;
 
 use crate::bench::{Bench, COIN, devices, open_script};
+use crate::connectors::lasting;
 use crate::deposits::credited;
 use crate::forwarding::{GATHERING, LIMIT, mine, pay, reclaim, state};
 use crate::forwards_attacked::{has_arrived, pay_many};
@@ -185,4 +186,24 @@ fn a_crowd_gets_past_a_reclaim_that_only_miners_see_and_the_fee_does_not_run_awa
         });
         assert!(have_arrived, "with young payments: {has_young_payments}");
     }
+}
+
+/// The reclaim would have to outbid the fee of the whole crowd's forward.
+#[test]
+#[should_panic(expected = "its owner cannot reclaim it")]
+fn a_payment_can_be_reclaimed_although_the_market_has_left_its_forward_behind() {
+    let mut bench = lasting();
+    let crowd = pay_many(&mut bench, 300, Sats(50_000), Sats(2_048));
+    mine(&mut bench, 1);
+    assert!(bench.ledger.mempool().spender(&crowd[0].outpoint).is_some());
+    bench.set_market(60);
+    let_pass(&mut bench, RIPE);
+    mine(&mut bench, 2);
+    assert!(!has_arrived(&bench, &crowd[0]));
+
+    let Deposit { outpoint, amount, .. } = crowd[0];
+    let home = TxOut { value: Sats(amount.0 - 15_000).into(), script_pubkey: open_script(0).to_p2wsh() };
+    let reclaim = crowd[0].address(&bench.vault(0)).reclaim(&account(9), outpoint, amount, home);
+
+    bench.ledger.submit(reclaim).expect("its owner cannot reclaim it");
 }
