@@ -33,7 +33,7 @@ Tests need the short form. It is a trait in `chain::testing`, which a shipping c
 | a cold device's floor and vouched block | took them for stranded | needs a rival to say so |
 | the audit's check of a baton | would have called the payout unfounded | reports a missing block |
 
-Only the first had been seen on real processes. The device's old record has [its own entry](bugs/README.md).
+Only the first had been seen on real processes. The device's old record has [its own entry](bugs/pruning-device-is-never-vouched-for.md).
 
 ## Tests
 
