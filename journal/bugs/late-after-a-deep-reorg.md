@@ -32,4 +32,6 @@ An independent test traced all five seeds in release 0.4.0. **"Neither stuck nor
 
 Version 4 draws every seed anew, so the two expected failures no longer showed their harm. Each gave way to a test of its cause, which fails without the fix: `a_deposit_neither_waits_nor_pays_for_a_later_forward_…` and `the_connectors_of_a_retired_set_go_in_one_sweep_…`. The joint forward has `a_higher_limit_pays_for_the_keys_by_which_a_joint_forward_goes_round_a_saboteur`.
 
-Still to do: the judge should keep a deposit due once it has been due. Seed 30520200 of release 0.4.0, in which a deposit was due for 35 blocks and never proposed, was not traced. Nor was 30520165 mended, in which connectors at 1 sat/vB got fee outputs too small for the script.
+Our first fix counted only dust. At 1 sat/vB a connector is none, so two of the four were still left, as in seed 30520165. It now counts all of a batch's coins, which `so_do_they_in_the_cheapest_market` shows.
+
+Still to do: the judge should keep a deposit due once it has been due. Seed 30520200 of release 0.4.0, in which a deposit was due for 35 blocks and never proposed, was not traced.

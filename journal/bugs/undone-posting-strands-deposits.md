@@ -27,8 +27,10 @@ Its budget leaves the loss out, since the loss is what it is there to end. It co
 
 Our first draft let it rely on any block that a payout may. In an emergency that is an unsealed one, which holds the rewind, and a buried payout would have settled that without any operator's acceptance. It must rely on the sealed block.
 
+An independent review of the fix then saw that this payout would evict the undone payouts, which usually return to the mempool. One rise of the market was enough, and withdrawals that had been paid would have waited out the halt. Coordinators now leave a pending payout alone until three blocks have left it out.
+
 Signers of release 0.4.0 refuse it, so it needs a quorum of newer ones.
 
-## Test
+## Tests
 
-`a_halted_vault_posts_the_third_rules_again_and_pays_nobody_if_the_reorg_has_undone_their_posting` in `custody/joint.rs`.
+`a_halted_vault_posts_the_third_rules_again_and_pays_nobody_if_the_reorg_has_undone_their_posting` and `a_halted_vault_evicts_no_undone_payout_until_blocks_have_left_it_out` in `custody/joint.rs`.

@@ -145,7 +145,7 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
-    /// Whether a batch of dust is funded for as many inputs by the script as a set has connectors, and not only for one.
+    /// Whether a batch that is worth little is funded for as many inputs by the script as a set has connectors, and not only for one.
     pub fn funds_all_retired_connectors(self) -> bool {
         self.includes(Self::FOURTH)
     }

@@ -64,6 +64,28 @@ fn the_connectors_of_a_retired_set_go_in_one_sweep_although_only_the_script_is_l
     assert_eq!(bench.coins_at(0), [] as [u64; 0]);
 }
 
+/// At that rate a connector is worth more than its input by the key path, so it is no dust.
+#[test]
+fn so_do_they_in_the_cheapest_market() {
+    let mut bench = lasting();
+    bench.set_market(1);
+    for _ in 1..FORWARDING_SETS {
+        bench.hand_over();
+        finish(&mut bench);
+    }
+    assert_eq!(bench.connectors(0).len(), 4);
+
+    bench.stall_every_session();
+    // Only a handover has the dust budget, and the first one comes while they are still connectors.
+    for _ in 0..2 {
+        bench.elect();
+        mine_slowly(&mut bench, 7);
+    }
+
+    assert_eq!(bench.connectors(0).len(), 0);
+    assert_eq!(bench.coins_at(0), [] as [u64; 0], "connectors are left");
+}
+
 #[test]
 fn the_payout_that_posts_the_third_rules_fills_up_every_set_that_forwards() {
     let mut bench = Bench::with_connector(&[COIN; 5]);

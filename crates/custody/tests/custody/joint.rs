@@ -508,3 +508,29 @@ fn a_halted_vault_posts_the_third_rules_again_and_pays_nobody_if_the_reorg_has_u
     assert_eq!((after.number, after.address, after.paid), (before.number + 1, before.address, before.paid));
     assert_eq!(bench.signed_for(Terms::Payout(bench.payout_terms())), Err(Refusal::NotReady));
 }
+
+#[test]
+fn a_halted_vault_evicts_no_undone_payout_until_blocks_have_left_it_out() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.mine(2);
+    let fork = bench.ledger.height();
+    crate::deposits::amend_the_rules(&mut bench, chain::Rules::THIRD);
+    bench.run(Millis(5_000));
+    bench.hand_over();
+    bench.save(&[50_000]);
+    let deposit = pay(&mut bench, 2, 1, COIN, LIMIT);
+    let payment = bench.ledger.transaction(&deposit.outpoint.txid).unwrap().clone();
+    mine(&mut bench, BURIED_DEPTH + 2);
+    bench.save(&[]);
+    let baton = bench.witness().basalt().baton().unwrap().outpoint;
+
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.mine_privately([payment]);
+    bench.set_market(8);
+    bench.record(&[]);
+    bench.run(Millis(60_000));
+
+    assert!(bench.witness().is_halted_by_a_credit());
+    assert!(!bench.witness().peg().books().unwrap().rules().names_payments());
+    assert!(bench.ledger.mempool().entries().any(|it| it.txid == baton.txid), "the payouts were evicted");
+}

@@ -218,7 +218,7 @@ impl<'a> Planner<'a> {
         // A batch that is worth little, such as a week-old connector, should not have to wait for the signers of the key path.
         let rules = self.books.rules();
         let few =
-            if rules.funds_all_retired_connectors() { dust.clamp(1, connectors_of_a_set(rules)) } else { 1 };
+            if rules.funds_all_retired_connectors() { coins.clamp(1, connectors_of_a_set(rules)) } else { 1 };
         let offer = share.min(value.max(self.by_script(few)));
         let enough =
             self.by_script((coins - dust).max(few)) + self.smallest_input_fee().saturating_mul(dust as u64);
