@@ -45,6 +45,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [stormy-backlog](stormy-backlog.md): why payouts in a backlog paid far over the market, and a ceiling on what a replacement may add to the rate.
 - [parallel-batons](parallel-batons.md): why one baton stays, although it orders only 2,940 payments in a block.
 - [pins](pins.md): mining by chunks, and an allowance that grows with the blocks missed.
+- [one-bidder](one-bidder.md): one function bids for payouts, sweeps and forwards, and which sweeps are urgent.
 - [dust](dust.md): how the reserve pays for sweeping coins that are worth less than their inputs.
 
 ## Deposits
@@ -56,6 +57,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [aged-deposits](aged-deposits.md): forwarding a payment that its owner can reclaim, at no risk to the others.
 - [spare-connectors](spare-connectors.md): a way round a forward that the market has left behind.
 - [lasting-connectors](lasting-connectors.md): four connectors for each set in place of spares, and raising a forward whatever the estimates say.
+- [chained-forwards](chained-forwards.md): a forward that a reorg has left behind another, and who pays for moving it.
 - [burst-of-deposits](burst-of-deposits.md): what held a burst to 500 deposits a block, and how a large block is read in parts.
 - [joint-forwards-outside-halts](joint-forwards-outside-halts.md): an older set's deposits can go by the baton's connector, in turns.
 - [deposits-in-the-log](deposits-in-the-log.md): watches and sightings in blocks, in place of a second replication protocol.
@@ -63,16 +65,20 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [whose-deposit](whose-deposit.md): why a customer follows from the sealed blocks and a txid alone.
 - [customer-numbers](customer-numbers.md): one account for a million customers.
 - [rescan](rescan.md): why the books keep nothing for strangers, and read the last blocks again at a handover.
+- [one-reader-of-blocks](one-reader-of-blocks.md): why a missing row is no theft, and how far back a new node searches.
+- [undone-credits-in-the-feed](undone-credits-in-the-feed.md): how the feed takes a credit back without breaking a client or a cursor.
 - [recovery](recovery.md): going on after a deep reorg has undone credits.
 
 ## The chain
 
 - [seal](seal.md): agreeing on a block at depth 12.
+- [twin-seatings](twin-seatings.md): which of two seatings of one set wins, and how snapshots become equal without new rules.
 - [election](election.md): how the devices could steal the vault, the three locks against it, and why a slow election is now void by a rule of the chain.
 - [replacing-devices](replacing-devices.md): who approves a new device, and why signers and not blocks keep it to one seat at a time.
 - [references](references.md): each reference once, by a rule of the chain.
 - [upgrade](upgrade.md): changing the rules of a network that is running.
 - [second-rules](second-rules.md): what version 2 of the rules changed.
+- [fourth-rules](fourth-rules.md): why the payout's new plan needed version 4 of the rules.
 - [amendments](amendments.md): both layers change the fee settings and the rules, and stragglers stop.
 - [list-of-references](list-of-references.md): 183 million references in one list that never changes, and a local index.
 - [tree-or-snapshot](tree-or-snapshot.md): an authenticated tree in each block, measured against a digest once an epoch.
@@ -94,6 +100,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [override-names-a-block](override-names-a-block.md): why a hash alone does not make the override safe, and what does.
 - [members-vouch](members-vouch.md): the rule by which rebooted devices go on with no operator, and the model that refuted its first design.
 - [building-the-vouch](building-the-vouch.md): what that rule left open, what the tests found, and how soon payments resume.
+- [when-to-take-a-floor](when-to-take-a-floor.md): when devices begin a recovery seal, the model of progress, and why one hostile device can still silence ten.
 - [catching-up](catching-up.md): when a node may vote, sign and answer.
 - [freshness-in-the-replica](freshness-in-the-replica.md): one mechanism decides when a node may answer.
 - [gossip](gossip.md): peers, gossip and direct messages.
@@ -119,6 +126,8 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [replaying-history](replaying-history.md): which signatures a new node may skip, and what else made catching up slow.
 - [joining](joining.md): a snapshot that Basalt vouches for, and a race with the replay in place of a timeout.
 - [pruning](pruning.md): keep what a node would hold that joined two weeks ago, and leave the rest out of one merge.
+- [not-kept-is-not-no](not-kept-is-not-no.md): a lookup has three answers, so that a block which a node no longer keeps is never taken for an absent one.
+- [keeping-blocks-for-a-handover](keeping-blocks-for-a-handover.md): why a pruning node copies whole Basalt blocks once a handover is late.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.
 - [auditing-snapshots](auditing-snapshots.md): how the audit finds each root without reading Basalt again.
 - [audit-in-constant-memory](audit-in-constant-memory.md): an audit on disk, which goes on from the last one.
@@ -135,6 +144,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [bitcoin-core](bitcoin-core.md): what a node assumes about its server, and how it checks that.
 - [basalt-failover](basalt-failover.md): several Basalt servers for one node.
 - [failed-calls](failed-calls.md): one place that notes every failed call to Basalt.
+- [kinds-of-failure](kinds-of-failure.md): the three ways in which a call to Basalt fails, and where the back-off lives.
 - [genesis-units](genesis-units.md): refusing a genesis in the wrong units.
 - [naming-the-cause](naming-the-cause.md): saying why something waits.
 - [who-signs](who-signs.md): showing who signs, and how far a recycle is.
@@ -151,6 +161,8 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [spenders](spenders.md): an account's key stays offline, what a daily limit bounds, and why a thief cannot hold up its own revocation.
 - [one-way-to-pay-once](one-way-to-pay-once.md): every payment has a reference, and the outbox is one file under one lock.
 - [paying-a-list](paying-a-list.md): lists, cold keys and statements.
+- [one-road-to-a-signature](one-road-to-a-signature.md): one module checks every row, alone or in a list.
+- [fee-limits-follow-the-market](fee-limits-follow-the-market.md): why a default fee limit follows `base_rate`, and what a rerun offers.
 - [long-statements](long-statements.md): a history is read from a snapshot, and so may cost less.
 - [reading-a-list](reading-a-list.md): a control total and a rule for references, in place of guesses.
 - [finding-rewritten-references](finding-rewritten-references.md): how release 0.3.0 found a row that a spreadsheet had respelled.

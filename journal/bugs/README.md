@@ -361,7 +361,7 @@ The project's [README](../../README.md) lists the ones that remain.
 - [server-lacks-an-old-block](server-lacks-an-old-block.md): some accounts' deposits stay `not_ready` while Basalt's server lacks a block. This is open for sets from before version 3.
 - [pending-goes-back-to-saved](pending-goes-back-to-saved.md): a change of Basalt server can take back `pending`. This is open.
 - [copied-goes-back](copied-goes-back.md): `copied` went from true to false at a wiped node.
-- [restart-forgets-an-acceptance](restart-forgets-an-acceptance.md): open: a restart forgets that the operator had accepted a loss.
+- [restart-forgets-an-acceptance](restart-forgets-an-acceptance.md): a restart forgot that the operator had accepted a loss.
 - [one-node-silences-alerts](one-node-silences-alerts.md): a node that was cut off, or on a false branch, silenced the alerts on elections or on the vault.
 - [zero-takes-no-acceptance-back](zero-takes-no-acceptance-back.md): the runbook's way to take an acceptance back did nothing once the loss was zero.
 - [backup-revives-an-acceptance](backup-revives-an-acceptance.md): a restored disk accepted a loss again after its operator had taken that back.
@@ -431,4 +431,89 @@ The project's [README](../../README.md) lists the ones that remain.
 - [first-release-forgets-a-payment](first-release-forgets-a-payment.md): a final deposit of 0.1.0 can have null fields that are filled in later. This is open.
 - [wait-reports-any-saved-deposit](wait-reports-any-saved-deposit.md): of deposits that were saved at once, the wait reported the one with the least txid.
 - [pruning-hides-a-cancellation](pruning-hides-a-cancellation.md): a node that prunes hid a cancellation that it had kept.
-- [late-after-a-deep-reorg](late-after-a-deep-reorg.md): five new seeds ended with deposits or a sweep left over. This is open.
+- [late-after-a-deep-reorg](late-after-a-deep-reorg.md): five new seeds ended with deposits or a sweep left over, for four causes.
+
+## Fixed or found since release 0.4.0
+
+- [bare-counts-keep-a-dead-txid](bare-counts-keep-a-dead-txid.md): a stream that resumed from bare counts kept a dead txid.
+- [checks-that-one-road-lacked](checks-that-one-road-lacked.md): a list could not be cancelled with its own money, and signed rows over a spender's limit.
+- [child-with-two-parents](child-with-two-parents.md): a child with two parents stopped all payouts at Bitcoin Core 30.
+- [dashboard-mixes-a-forwards-deposits](dashboard-mixes-a-forwards-deposits.md): the dashboard mixed up the deposits of one forward.
+- [delays-were-guessed](delays-were-guessed.md): the status named the wrong cause, or none.
+- [documents-deny-what-a-pruning-node-says](documents-deny-what-a-pruning-node-says.md): the documents denied three things that a pruning node does.
+- [drained-baton](drained-baton.md): a drained baton stopped payouts that the reserve could pay for.
+- [example-outbids-itself](example-outbids-itself.md): the example exchange bid against its own backlog.
+- [failed-read-of-a-snapshot](failed-read-of-a-snapshot.md): a failed read of a snapshot was taken for its absence.
+- [first-rules-lose-a-withdrawal](first-rules-lose-a-withdrawal.md): under the first rules, a withdrawal to the vault was saved and lost.
+- [floors-close-the-emergency-path](floors-close-the-emergency-path.md): with floors, the founding devices closed the emergency path.
+- [followers-are-silent-after-a-power-cut](followers-are-silent-after-a-power-cut.md): followers raised no alarm while both layers waited for their operators.
+- [forced-override-stops-seals](forced-override-stops-seals.md): the override that the status named stopped seals for good.
+- [forward-between-pages](forward-between-pages.md): a forward between two pages hid a deposit.
+- [forwarded-deposit-is-never-late](forwarded-deposit-is-never-late.md): a forwarded deposit that nobody swept was never called late.
+- [four-small-faults-of-the-wallet](four-small-faults-of-the-wallet.md): four small faults of the wallet.
+- [full-blocks-after-a-handover](full-blocks-after-a-handover.md): full blocks stopped the queue after a handover.
+- [full-disk-ends-joining](full-disk-ends-joining.md): a disk that was full for a moment ended joining for good.
+- [going-back-spoils-snapshots](going-back-spoils-snapshots.md): going back to release 0.3.0 across a reorg spoilt later snapshots.
+- [idle-price-raises-the-next-bid](idle-price-raises-the-next-bid.md): a price that was no longer needed made the next payout bid four times the market.
+- [joined-node-calls-deposits-stolen](joined-node-calls-deposits-stolen.md): a node that had joined called honest deposits stolen.
+- [joining-forgets-an-override](joining-forgets-an-override.md): a node that joined by snapshot forgot a waiting override.
+- [lagging-chain-doubles-a-spenders-limit](lagging-chain-doubles-a-spenders-limit.md): while the chain's time catches up, a spender takes twice its daily limit. This is open.
+- [late-handover-stops-pruning-nodes](late-handover-stops-pruning-nodes.md): a late handover stopped every node whose Basalt server pruned.
+- [late-start-gives-addresses-no-time](late-start-gives-addresses-no-time.md): after a late start, every address was good for no time.
+- [leads-about-lists-and-the-outbox](leads-about-lists-and-the-outbox.md): five leads about lists and the outbox.
+- [limit-is-not-what-was-shown](limit-is-not-what-was-shown.md): a spender's limit was not what its owner was shown.
+- [list-pays-mbtc-as-btc](list-pays-mbtc-as-btc.md): a column of mBTC was paid as BTC.
+- [lying-node-fails-an-honest-vault](lying-node-fails-an-honest-vault.md): a lying node made the audit accuse an honest vault, or run for ever.
+- [member-with-five-keys-has-no-anchor](member-with-five-keys-has-no-anchor.md): a member with five keys was in doubt after every restart.
+- [new-pays-twice-or-not-at-all](new-pays-twice-or-not-at-all.md): `--new` paid twice on two machines, and dropped a payment on one.
+- [no-join-in-an-emergency](no-join-in-an-emergency.md): once an emergency payout was buried, no node could join.
+- [no-join-without-a-recent-payout](no-join-without-a-recent-payout.md): after five epochs without a payout, nobody could join.
+- [node-does-not-seek-an-archive](node-does-not-seek-an-archive.md): a node that needed old blocks did not look for a peer that had them.
+- [node-stranded-behind-its-signer](node-stranded-behind-its-signer.md): a node was stranded behind its own signer, once that had joined.
+- [nodes-word-is-called-proved](nodes-word-is-called-proved.md): a node's or a server's word reached "proved".
+- [old-txid-makes-a-pruning-node-unready](old-txid-makes-a-pruning-node-unready.md): any client could take a pruning node out of `/readyz`.
+- [older-networks-trusted-their-server](older-networks-trusted-their-server.md): a false Basalt server emptied a vault that release 0.3.0 founded.
+- [one-cursor-stalls-the-port](one-cursor-stalls-the-port.md): one event id stalled a node's public port.
+- [one-get-ends-a-node](one-get-ends-a-node.md): one GET ended any node that had the index.
+- [owner-is-told-to-wait-for-a-stalled-spend](owner-is-told-to-wait-for-a-stalled-spend.md): an owner was told to wait for a spend that no block would mine.
+- [pause-ends-at-a-restart](pause-ends-at-a-restart.md): a pause that was ordered on a slow clock ended at the next restart.
+- [pause-of-a-stopped-signer-is-lost](pause-of-a-stopped-signer-is-lost.md): the pause of a stopped signer was lost with its disk, or ignored by an older release.
+- [pin-above-the-cap](pin-above-the-cap.md): above the cap, a pin outlasted a full reserve.
+- [pool-without-a-rig-never-votes](pool-without-a-rig-never-votes.md): a pool that followed the guide never voted to lower the usual rate.
+- [power-cut-hides-the-loss](power-cut-hides-the-loss.md): a power cut hid the loss of a deep reorg.
+- [pruning-device-is-never-vouched-for](pruning-device-is-never-vouched-for.md): a device that prunes, with an old record, was never vouched for.
+- [pruning-node-starts-over-for-good](pruning-node-starts-over-for-good.md): a pruning node threw its books away over one lost block.
+- [queue-crawls-in-a-paused-recycle](queue-crawls-in-a-paused-recycle.md): the queue crawled while a recycle was paused.
+- [rate-limit-locks-a-node-out](rate-limit-locks-a-node-out.md): one rate limit at a proxy locked a node out of Basalt.
+- [rebooted-device-keeps-a-false-mark](rebooted-device-keeps-a-false-mark.md): a rebooted device kept a false Basalt height.
+- [recovery-seal-of-a-hidden-seals-block](recovery-seal-of-a-hidden-seals-block.md): a device with a hidden seal refused the recovery seal of the same block.
+- [refusals-strand-sharing-deposits](refusals-strand-sharing-deposits.md): after a spell of failed broadcasts, deposits that must share a forward got none.
+- [relay-ignores-the-rules-of-the-api](relay-ignores-the-rules-of-the-api.md): a relay ignored `Larkspur-Seen` and unknown parameters.
+- [remined-deposit-is-unsaved](remined-deposit-is-unsaved.md): a node that prunes showed a saved deposit as unsaved.
+- [remote-node-shows-a-thiefs-address](remote-node-shows-a-thiefs-address.md): a remote node could show a thief's deposit address.
+- [replaced-payment-credits-twice](replaced-payment-credits-twice.md): a payment that was replaced in a deep reorg credited its customer twice.
+- [rerun-doubles-a-lists-fees](rerun-doubles-a-lists-fees.md): each rerun of a long list doubled its fees.
+- [returning-device-silences-every-node](returning-device-silences-every-node.md): one device that booted silenced every node.
+- [rounded-list-is-paid](rounded-list-is-paid.md): a script paid a list that a spreadsheet had rounded.
+- [sealed-fees-cannot-be-spent](sealed-fees-cannot-be-spent.md): sealed fees could not end an empty reserve.
+- [search-misses-a-deposit](search-misses-a-deposit.md): a search by the depositor's txid found nothing.
+- [second-upgrade-waits-for-a-block](second-upgrade-waits-for-a-block.md): a node that was upgraded a second time waited for a Basalt block.
+- [shifted-reference](shifted-reference.md): a cell that moved into the reference's place paid its row again.
+- [spender-floods-for-free](spender-floods-for-free.md): an account could flood the mempool through a spender that it then revoked.
+- [spender-without-its-account](spender-without-its-account.md): a spender without `--account` paid again, or cancelled nothing.
+- [sponsor-buys-recorded-watches](sponsor-buys-recorded-watches.md): a sponsor bought watches that blocks already recorded.
+- [stale-forward-blocks-reclaims](stale-forward-blocks-reclaims.md): a forward that the market has left behind keeps its deposits from being reclaimed. This is open.
+- [stream-misses-a-saved-deposit](stream-misses-a-saved-deposit.md): a stream never reported a saved deposit.
+- [sweeps-follow-a-spike](sweeps-follow-a-spike.md): sweeps that nobody waited for followed a spike past the cap.
+- [twin-references](twin-references.md): another spelling of a used reference was paid, or cancelled in its place.
+- [twin-seatings-split-the-snapshots](twin-seatings-split-the-snapshots.md): honest nodes made different snapshots.
+- [twin-seatings-stop-a-quorum](twin-seatings-stop-a-quorum.md): two recovery seals that seated one set stopped a bare quorum.
+- [two-slow-servers-stall-a-node](two-slow-servers-stall-a-node.md): with two slow servers, a node never finished a block.
+- [undone-posting-strands-deposits](undone-posting-strands-deposits.md): a deep reorg that undid the posting of version 3 stranded the deposits that would have ended the halt.
+- [unpruned-node-omits-deposits](unpruned-node-omits-deposits.md): a node that had stopped pruning left deposits out of its lists.
+- [wait-takes-a-customers-deposit](wait-takes-a-customers-deposit.md): the wait for an amount succeeded on somebody else's deposit.
+- [waiting-calls-stall-other-routes](waiting-calls-stall-other-routes.md): refused calls about deposits stalled a node's other routes.
+- [waiver-drops-a-saved-withdrawal](waiver-drops-a-saved-withdrawal.md): an override that waives the members can drop a saved withdrawal. This is open.
+- [wallet-shows-an-address-that-one-disk-holds](wallet-shows-an-address-that-one-disk-holds.md): the wallet showed an address that one disk could lose.
+- [wiped-node-denies-a-reclaimable-payment](wiped-node-denies-a-reclaimable-payment.md): a wiped node denied a payment just when it could be reclaimed.
+- [wipes-in-turn-destroy-the-old-blocks](wipes-in-turn-destroy-the-old-blocks.md): wiping nodes in turn destroyed the last copy of the old blocks.

@@ -28,6 +28,8 @@ Each entry records an independent test, a review or a set of runs, on the code o
 - [final-fuzzing](final-fuzzing.md): attacks on the last repairs, the last fuzz targets, and the oracle's check of the cap.
 - [last-review](last-review.md): three faults that reading found in the last changes.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
+- [promise-check-0.4.0](promise-check-0.4.0.md): that check on the code of release 0.4.0.
+- [three-tests-of-0.4.0](three-tests-of-0.4.0.md): independent tests of the core, the clients and the operators' tools, with nine finds and their leads.
 - [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.
 - [attacking-the-segments-and-thrift](attacking-the-segments-and-thrift.md): an independent check of the store, and of the devices' refusal of waste.
 - [attacking-the-parts-receipts-and-supply](attacking-the-parts-receipts-and-supply.md): an independent check of the lists in parts, receipts, the costly forward and the supply.
