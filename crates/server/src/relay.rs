@@ -44,7 +44,7 @@ pub struct Relay {
     pub genesis: PathBuf,
     /// Whether the fault controls are open.
     pub testing: bool,
-    /// What it shows until it has heard from its signer. See [`first_status`].
+    /// What it shows until it has heard from its signer. See [`first_status()`].
     pub first_status: Arc<Status>,
 }
 
