@@ -420,3 +420,36 @@ fn a_forwarded_deposit_that_nobody_sweeps_is_called_late() {
 
     assert_eq!(Vec::from_iter(bench.witness().late_sweeps().deposits.keys().copied()), [output]);
 }
+
+/// A reorg that undoes the posting of the rules too has the older ones read the deposit, so its second credit names no payment.
+#[test]
+fn a_wiped_node_lists_a_second_credit_of_a_deposit_with_a_memo_although_no_block_holds_it_any_more() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let fork = bench.ledger.height();
+    amend_the_rules(&mut bench, Rules::THIRD);
+    bench.save(&[100_000]);
+    mine(&mut bench, 2);
+    let deposit = bench.deposit(OLD_SET, &account(1), 400_000);
+    let payment = bench.ledger.transaction(&deposit.txid).unwrap().clone();
+    save(&mut bench);
+    let undo = |bench: &mut Bench, fork| {
+        bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+        bench.ledger.clear_mempool();
+    };
+    undo(&mut bench, fork);
+    let fork = bench.ledger.height();
+    bench.ledger.mine_privately([payment]);
+    for _ in 0..3 {
+        save(&mut bench);
+    }
+    undo(&mut bench, fork);
+    bench.run(Millis(1_000));
+    bench.save(&[]);
+    bench.run(Millis(2_000));
+    let before = feed(&bench, shop());
+
+    wipe_the_shop(&mut bench);
+
+    assert!(before.iter().any(|it| it.is_repeated), "{before:?}");
+    assert_eq!(feed(&bench, shop()), before);
+}

@@ -9,7 +9,7 @@ use std::cell::LazyCell;
 use bitcoin::OutPoint;
 use chain::Credit;
 use chain::Lookup::Found;
-use primitives::{Height, Key};
+use primitives::{Height, Key, Sats};
 
 use super::answers::Attribution;
 use super::attribution::may_attribute;
@@ -21,6 +21,22 @@ use crate::status::feed::{FeedItem, FeedPart, FeedPlace, MOST_READS};
 
 /// This node cannot tell yet what a row says.
 struct Unsure;
+
+fn repeated(row: &Row, outpoint: OutPoint, amount: Sats, repaid: Sats, next: FeedPlace) -> FeedItem {
+    FeedItem {
+        next,
+        outpoint,
+        is_attributed: false,
+        is_repeated: true,
+        undone: None,
+        customer: None,
+        paid: None,
+        amount,
+        repaid,
+        credited_in: row.height,
+        vault_output: row.output,
+    }
+}
 
 impl Reader<'_> {
     /// The released part of the feed, none of which lies above the block `until`.
@@ -35,7 +51,9 @@ impl Reader<'_> {
         let (mut items, mut next, mut reads, mut unsure_at) = (Vec::new(), from, 0, None);
         while let Some(row) = feed.row_from(account, next.height, next.record) {
             let place = |share| FeedPlace { height: row.height, record: row.record, share };
+            let repeats_a_named_credit = self.repeats_a_named_credit(&row);
             let deposits = match row.kind {
+                Kind::Credit if repeats_a_named_credit => vec![row.output],
                 Kind::Credit => shares.of(account, row.output).collect(),
                 Kind::Sighting => vec![row.output],
             };
@@ -52,6 +70,18 @@ impl Reader<'_> {
                 // It reads on beyond the end of the page, so that the later payments are traced together with the first.
                 let first = self.tracker.records.credited_in(account, deposit);
                 let item = match (row.kind, first) {
+                    (Kind::Credit, _) if repeats_a_named_credit => credit
+                        .as_ref()
+                        .map(|it| {
+                            Some(repeated(
+                                &row,
+                                deposit,
+                                it.amount,
+                                self.chain.repaid_by(it),
+                                place(share + 1),
+                            ))
+                        })
+                        .ok_or(Unsure),
                     (Kind::Credit, Some(first)) if first < row.height => credit
                         .as_ref()
                         .map(|it| self.repeat(&row, it, deposit, place(share + 1)))
@@ -72,6 +102,15 @@ impl Reader<'_> {
         FeedPart { items, next: unsure_at.unwrap_or(from.max(end)), has_more: is_waiting, is_waiting }
     }
 
+    /// Whether `row` is for a deposit with a memo whose first credit named it, and which a deep reorg has had older rules read again.
+    ///
+    /// No node looks for the blocks of such a deposit, so its entry must follow from the credit alone. It is listed even if it adds nothing
+    /// to the balance, since the feed has said that the first credit was undone.
+    fn repeats_a_named_credit(&self, row: &Row) -> bool {
+        let first = self.chain.undone_credit(row.output, row.account);
+        first.is_some_and(|it| it.credit.payment.is_some() && it.undone_at <= row.height)
+    }
+
     /// Whether the sighting in `row` can add to its deposit's first credit, which is in the block `credited_in`. One that names its payment needs none.
     fn may_name_customer(&self, row: &Row, credited_in: Height) -> bool {
         credited_in < row.height
@@ -85,21 +124,7 @@ impl Reader<'_> {
         let arrival = arrivals.iter().find(|it| it.output == row.output)?;
         let amount = if outpoint == row.output { credit.amount } else { arrival.credited.ok()? };
         let repaid = self.chain.repaid_by(credit).saturating_sub(arrival.ahead);
-        // The feed has said that a credit which names its payment was undone, so it must say that the payment counts again.
-        let was_named = credits::first(&*self.tracker.store, outpoint, row.account).is_some();
-        (repaid < amount || was_named).then_some(FeedItem {
-            next,
-            outpoint,
-            is_attributed: false,
-            is_repeated: true,
-            undone: None,
-            customer: None,
-            paid: None,
-            amount,
-            repaid,
-            credited_in: row.height,
-            vault_output: row.output,
-        })
+        (repaid < amount).then(|| repeated(row, outpoint, amount, repaid, next))
     }
 
     /// What `row` says of a deposit, if anything. It is the deposit's first credit, which is in the block `credited_in`, or a later sighting.
