@@ -160,7 +160,7 @@ impl Signer {
         self.lock().certified.entry(seat).or_default().admits(term, certificate)
     }
 
-    /// Takes the words of one roll call that is still open. If an emergency quorum of them is past the deadline, the device may [pledge](Act::Pledge).
+    /// Takes the words of one roll call that is still open. If an emergency quorum of them is past the deadline, the device may [pledge](crate::Act::Pledge).
     pub fn hear_words(&self, chain: &Chain, challenge: Digest, words: &[Word]) {
         let (agreed, deadline) = (self.lock().state.agreed_height, chain.office().signers.deadline());
         let (late, needed) = (

@@ -19,7 +19,7 @@ pub enum Urgency {
     /// A sweep that a saved withdrawal, a deposit or a top-up waits for, with the size of its coins.
     Awaited(Sats),
     Forward,
-    /// A forward that only [gets out of another's way](super::chained), and need not be mined.
+    /// A forward that only gets out of another's way, and need not be mined.
     Eviction,
     /// Any other sweep, likewise.
     Patient(Sats),
