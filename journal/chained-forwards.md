@@ -23,11 +23,11 @@ The memo names every deposit, so a coordinator reads them from the mempool's tra
 
 ## What it costs
 
-A poll makes three or four more calls for each pending forward that has a descendant, which only a reorg leaves. The later forward's deposits pay the increment, and it ties up a second connector until it is mined or evicted.
+A poll makes three or four more calls for each pending forward that has a descendant. We first thought that only a reorg leaves one. An independent review saw that the poll also meets owners' reclaims, on each of which a stranger can hang 63 children: 200 of those would have cost 12,800 round trips, and payouts wait for the poll. So a poll takes 16 steps in all, and begins with the transactions that spend most of its coins. The later forward's deposits pay the increment, and it ties up a second connector until it is mined or evicted.
 
 ## What is left
 
-A set from before version 3 of the rules has one connector, and its memo does not name the deposits. A chain of over four stale forwards runs out of connectors. In both cases the first deposit still pays for the eviction if its address's stated limit covers that, and otherwise waits.
+A set from before version 3 of the rules has one connector, and its memo does not name the deposits. A chain of over four stale forwards runs out of connectors. A stranger can use up the poll's steps with a larger reclaim. In each case the first deposit still pays for the eviction if its address's stated limit covers that, and otherwise waits.
 
 ## Test
 

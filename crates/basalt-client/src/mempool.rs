@@ -2,7 +2,9 @@
 //!
 //! It takes one round trip, and one more if a payout or a sweep is pending. A payout with descendants takes a third.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bitcoin::consensus::encode::deserialize_hex;
@@ -22,8 +24,8 @@ use super::rpc::{Answer, Call, Rpc};
 
 /// It is no fault of the server's if the payout leaves its mempool between two calls, unless that happens every time.
 const RETRIES_AFTER_A_REPLACEMENT: u32 = 2;
-/// A cluster holds no more transactions.
-const LONGEST_CHAIN: u64 = 64;
+/// How many steps one poll takes along chains of forwards. A stranger's reclaim can have such a chain too, and payouts wait for the poll.
+pub(super) const STEPS_ALONG_CHAINS: u32 = 16;
 
 /// The one parameter of a call. As JSON values, the coins of a recycle would take megabytes.
 #[derive(Serialize)]
@@ -231,22 +233,31 @@ async fn sweeps(
                 (PackageStats { count: 1, ..PackageStats::default() }, FeeRate::ZERO, BasaltHeight::ZERO)
             }
         };
-        let last_behind = last_behind(rpc, txid, with_descendants.count).await?;
-        sweeps.push(PendingSweep { txid, coins, with_descendants, chunk_rate, entered, last_behind });
+        sweeps.push(PendingSweep { txid, coins, with_descendants, chunk_rate, entered, last_behind: None });
+    }
+    // A forward spends a connector beside its deposits, so it comes before a plain reclaim.
+    let (mut in_turn, mut steps) = (Vec::from_iter(&mut sweeps), 0..STEPS_ALONG_CHAINS);
+    in_turn.sort_by_key(|it| Reverse(it.coins.len()));
+    for sweep in in_turn {
+        sweep.last_behind = last_behind(rpc, sweep, &mut steps).await?;
     }
     health.note(Need::Entries, trouble);
     Ok(sweeps)
 }
 
-/// Follows the connectors from `first`, which makes `count` transactions with its descendants.
-async fn last_behind(rpc: &Rpc, first: Txid, count: u64) -> Result<Option<Box<ChainedForward>>, Error> {
-    let mut txid = first;
-    for _ in 1..count.min(LONGEST_CHAIN) {
+/// Follows the connectors from `first`, for as long as the poll has `steps` left.
+async fn last_behind(
+    rpc: &Rpc,
+    first: &PendingSweep,
+    steps: &mut Range<u32>,
+) -> Result<Option<Box<ChainedForward>>, Error> {
+    let mut txid = first.txid;
+    for _ in (1..first.with_descendants.count).zip(steps) {
         let next = spenders(rpc, &[PendingSweep::next_connector(txid)]).await?.pop().flatten();
         let Some(next) = next else { break };
         txid = next;
     }
-    if txid == first {
+    if txid == first.txid {
         return Ok(None);
     }
     let [raw, entry] = rpc

@@ -285,3 +285,34 @@ async fn a_clients_questions_never_make_the_node_unready() {
     }
     assert_eq!(client.lasting_failure(), None);
 }
+
+#[tokio::test]
+async fn a_poll_finds_the_end_of_a_chain_and_takes_few_steps_however_many_chains_strangers_make() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, real, coins) = start(&directory).await;
+    let chain_from = async |mut coin, len| {
+        for link in 1..=len {
+            let mut tx = (*spend(coin, FEE)).clone();
+            tx.output.push(output(COIN - link * 2 * FEE));
+            coin = OutPoint::new(tx.compute_txid(), 1);
+            broadcast(&real, &Arc::new(tx)).await.unwrap();
+        }
+        coin.txid
+    };
+    let last = chain_from(coins[0], 3).await;
+    let found = real.snapshot(OutPoint::null(), &coins).await.unwrap().sweeps.remove(0).last_behind;
+    assert_eq!(found.unwrap().tx.txid, last);
+
+    for &coin in &coins[1..] {
+        chain_from(coin, 20).await;
+    }
+    let calls = Arc::new(AtomicUsize::new(0));
+    let counted = calls.clone();
+    let count = move |call: &Value, _: &mut Value| {
+        counted.fetch_add(usize::from(call["method"] == "gettxspendingprevout"), Ordering::Relaxed);
+    };
+    let client = behind_a_proxy(&controls, "", count).await;
+
+    assert_eq!(client.snapshot(OutPoint::null(), &coins).await.unwrap().sweeps.len(), 3);
+    assert_eq!(calls.load(Ordering::Relaxed), 1 + crate::mempool::STEPS_ALONG_CHAINS as usize);
+}

@@ -102,7 +102,7 @@ fn nodes_and_their_signers_run_the_release_until_each_is_upgraded_and_the_rules_
     let of_each = |program| lives.clone().map(move |node| format!("{program} {node}"));
     assert_eq!(starts(&release), Vec::from_iter(of_each("node").chain(of_each("node-signer"))));
     let genesis = fs::read(dir.path().join("out/cluster/genesis.json")).unwrap();
-    assert_eq!(serde_json::from_slice::<Value>(&genesis).unwrap()["version"], 5);
+    assert_eq!(serde_json::from_slice::<Value>(&genesis).unwrap()["version"], 6);
     assert_eq!(figures["rules"], chain::Rules::NEWEST.version());
     assert!(figures["joins"][0].as_f64() > Some(0.0) && figures["joins"][1].is_null(), "{figures}");
     assert!(lines(&dir, "committees.jsonl").iter().any(|line| line["node"] == "follower:0"));
