@@ -17,9 +17,9 @@ The replay's end was taken from all seals, and those with old numbers were then 
 - `Replay::expect` gives the end, from the seals that it will check and from the block on which a payout relies.
 - A parked block is *endorsed* and not settled. It is read in the same way, but only a seal keeps it for the next audit. The first fix alone was not enough: a seal with a new number and no signatures fails the audit as undecided, but had left the forged blocks final, and the next audit would have accused the vault.
 - An audit's memory belongs to one release, so what 0.4.0 has stored is not read again.
-- A list of seals cannot be longer than the elections that the time since genesis allows. A rate limit is waited out for two minutes, and no longer.
+- A list of seals cannot be longer than the elections that the time since genesis allows. An independent review of this fix found the same in the list of committees, which the wallet reads too. The client has no genesis, so it stops at 100,000. A rate limit is waited out for two minutes, and no longer.
 - If a node answers `pruned` for the first seatings, the audit asks for those after the ones that it has checked. It does not always start there, since hostile devices can add a seating in the middle of that list.
 
 ## Tests
 
-`blocks_that_only_a_miner_has_signed_are_neither_asked_for_nor_kept` in `audit`, and `a_node_whose_list_of_seals_never_ends_leaves_an_audit_undecided` in `product/audit.rs`.
+`blocks_that_only_a_miner_has_signed_are_neither_asked_for_nor_kept` in `audit`, and `a_node_whose_list_of_seals_never_ends_leaves_an_audit_undecided` with its neighbour in `product/audit.rs`.

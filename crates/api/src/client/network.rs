@@ -13,6 +13,9 @@ use crate::{
     Signers, Status, StatusQuery, VaultSummary, Waypoint,
 };
 
+/// An epoch lasts about a day, so only a node that lies lists more. The bound holds for the pages of that list too.
+const MOST_COMMITTEES: usize = 100_000;
+
 impl Client {
     /// Where the node stands. It answers even when it is not ready.
     pub async fn status(&self) -> Result<Status> {
@@ -96,8 +99,11 @@ impl Client {
     }
 
     async fn list_committees(&self, query: CommitteesQuery) -> Result<Vec<Committee>> {
-        let (mut committees, mut next) = (Vec::new(), Some(0));
+        let (mut committees, mut next, mut pages) = (Vec::new(), Some(0), 0..MOST_COMMITTEES);
         while let Some(from) = next {
+            if pages.next().is_none() || committees.len() > MOST_COMMITTEES {
+                return Err(invalid_response("its list of committees does not end"));
+            }
             let call =
                 || self.json(self.get("committees").query(&query).query(&PageQuery::starting_at(from)));
             let page: Page<Committee> = next_page(from == 0, call).await?;

@@ -303,6 +303,24 @@ async fn a_node_whose_list_of_seals_never_ends_leaves_an_audit_undecided() {
 }
 
 #[tokio::test]
+async fn so_does_one_whose_list_of_committees_never_ends() {
+    let network = in_its_first_epoch().await;
+    let committee = json!(network.client("device-1").known_committees().await.unwrap()[0]);
+    let pages = std::sync::Arc::new(std::sync::atomic::AtomicU64::new(1));
+    let repeat = move |path: &str, _, answer: &mut Value| {
+        if path.starts_with("/v1/committees") {
+            let next = pages.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            *answer = json!({"items": vec![&committee; 2_000], "next": next});
+        }
+    };
+
+    let (code, text) =
+        verdict_at(&network, &proxy::start(network.operator_url("device-1"), repeat).await).await;
+
+    assert!(code == UNDECIDED && text.contains("does not end"), "{code}: {text}");
+}
+
+#[tokio::test]
 async fn a_node_that_withholds_sealed_blocks_or_names_false_committees_leaves_an_audit_undecided() {
     let network = in_its_first_epoch().await;
     network.until("device-1", "it has a seal", |it| it.sealed.height.0 > 0).await;
