@@ -303,7 +303,7 @@ async fn a_node_whose_list_of_seals_never_ends_leaves_an_audit_undecided() {
 }
 
 #[tokio::test]
-async fn so_does_one_whose_list_of_committees_never_ends() {
+async fn an_audit_ends_with_an_error_at_a_node_whose_list_of_committees_never_ends() {
     let network = in_its_first_epoch().await;
     let committee = json!(network.client("device-1").known_committees().await.unwrap()[0]);
     let pages = std::sync::Arc::new(std::sync::atomic::AtomicU64::new(1));
@@ -317,7 +317,7 @@ async fn so_does_one_whose_list_of_committees_never_ends() {
     let (code, text) =
         verdict_at(&network, &proxy::start(network.operator_url("device-1"), repeat).await).await;
 
-    assert!(code == UNDECIDED && text.contains("does not end"), "{code}: {text}");
+    assert!(code == 1 && text.contains("does not end"), "{code}: {text}");
 }
 
 #[tokio::test]
