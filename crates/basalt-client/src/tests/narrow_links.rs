@@ -62,11 +62,13 @@ async fn a_download_goes_on_although_the_node_moves_to_another_server_meanwhile(
     let fleet = Fleet::of(&[1, 1]).await;
     let [first_asked, second_asked] = [(); 2].map(|()| Arc::new(Notify::new()));
     let is_download = |call: &str| call.contains("/rest/") || call.contains(r#""getblock""#);
-    let (asked, other) = (first_asked.clone(), second_asked.clone());
+    let downloads = Arc::new(AtomicUsize::new(0));
+    let (asked, other, count) = (first_asked.clone(), second_asked.clone(), downloads.clone());
     let until_the_move = move |call: String| {
-        let (asked, other) = (asked.clone(), other.clone());
+        let (asked, other, count) = (asked.clone(), other.clone(), count.clone());
         async move {
             if is_download(&call) {
+                count.fetch_add(1, Ordering::Relaxed);
                 asked.notify_one();
                 other.notified().await;
                 other.notify_one();
@@ -95,5 +97,5 @@ async fn a_download_goes_on_although_the_node_moves_to_another_server_meanwhile(
     });
 
     assert!(matches!(fetched, Fetched::Block { .. }), "{fetched:?}");
-    assert_eq!(client.rpc().name(), settings.url.all()[1], "it has not waited for the second server to fail");
+    assert_eq!(downloads.load(Ordering::Relaxed), 1, "the first download was cancelled");
 }
