@@ -16,6 +16,7 @@ The doubt ends only if whole rows have that reference's pattern, such as `order-
 ## Cost
 
 Of the seeded test's 10,000 sound lists, 44 are now refused. Each is the very file that a slip makes of another list.
+An independent test pointed out that this includes a template whose last column is wholly empty. We kept that, since deleting all references at once gives such a file.
 
 ## Tests
 

@@ -29,4 +29,5 @@ A new reference takes three lookups for one word and up to 29 for three, and a p
 
 `PO-12A` was paid after `PO-12a`, and `07` after `007`. The search tried five casings of the whole text, and padded only a bare number.
 It now tries three casings of each of up to three words, pads any number, and reads the account's newest 100 requests for a single payment too. The test is `each_usual_spelling_is_asked_for_by_name`.
+That list needs Basalt, and a payment must not, so the wallet waits only four seconds for it.
 Only a chain that compared references without their case could find every spelling.

@@ -4,13 +4,14 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use api::{Client, ClientError};
+use api::{Client, ClientError, ErrorCode};
 use primitives::{Height, Millis};
 
 use super::Wallet;
 use super::progress::Progress;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const SHORT_PATIENCE: Duration = Duration::from_secs(4);
 pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) fn connect(url: String, ca_cert: Option<&Path>) -> anyhow::Result<Client> {
@@ -43,10 +44,23 @@ impl Wallet {
 pub(super) async fn with_retries<T>(
     call: impl AsyncFn() -> Result<T, ClientError>,
 ) -> Result<T, ClientError> {
+    retrying_for(PATIENCE, call).await
+}
+
+/// For a question about the past that no payment may depend on, since a node without Basalt, or with half an index, still takes payments.
+/// Its error is never one to try again after.
+pub(super) async fn briefly<T>(call: impl AsyncFn() -> Result<T, ClientError>) -> Result<T, ClientError> {
+    retrying_for(SHORT_PATIENCE, call).await.map_err(|error| api::Error::new(ErrorCode::Other, error).into())
+}
+
+async fn retrying_for<T>(
+    patience: Duration,
+    call: impl AsyncFn() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
     let (mut progress, started) = (None, Instant::now());
     loop {
         match call().await {
-            Err(ClientError::Api(error)) if error.is_transient() && started.elapsed() < PATIENCE => {
+            Err(ClientError::Api(error)) if error.is_transient() && started.elapsed() < patience => {
                 progress
                     .get_or_insert_with(Progress::new)
                     .show((), format!("still trying: {}", error.message));

@@ -10,6 +10,7 @@ use api::{EntryKind, PageQuery};
 use primitives::{Bech32Key, Key, Sats};
 
 use crate::Wallet;
+use crate::calls::briefly;
 use crate::files::text_if_there;
 use crate::outbox::folder_of;
 use crate::output::advise;
@@ -62,8 +63,9 @@ impl Wallet {
             return Ok(Some(entry.request.account));
         }
         // No route leads from a spender to its account, but that is where its money comes from. Only a node with the index shows it.
-        let history =
-            self.node.account_history(key, PageQuery { from: None, limit: Some(NEWEST_ENTRIES) }).await;
+        self.own_account().await?;
+        let page = PageQuery { from: None, limit: Some(NEWEST_ENTRIES) };
+        let history = briefly(async || self.node.account_history(key, page).await).await;
         let history = history.map(|it| it.items).unwrap_or_default();
         let transfers = history.iter().filter(|it| it.kind == EntryKind::Transfer && it.account.0 != key);
         if let Some(own) = transfers.clone().find(|it| it.signer == Some(Bech32Key(key))) {

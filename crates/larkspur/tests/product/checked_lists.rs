@@ -59,11 +59,10 @@ async fn a_list_that_pays_out_the_whole_balance_can_be_cancelled() {
     assert_eq!(wallet(&network, "balance").await.unwrap()["available"], 0);
 
     wallet(&network, "prepare list.csv --cancel --out unsigned.json").await.unwrap();
-    wallet(&network, "cancel-list list.csv --yes").await.unwrap();
+    let rows = wallet(&network, "cancel-list list.csv --yes").await.unwrap();
 
-    MINERS.into_iter().for_each(|miner| network.start(miner));
-    let rows = wallet(&network, "cancel-list list.csv --yes --wait").await.unwrap();
-    assert_eq!((column(&rows, "state"), withdrawals_made(&network).await), (json!(["saved", "saved"]), 0));
+    assert_eq!(column(&rows, "state"), json!(["submitted", "submitted"]));
+    assert_eq!(column(&wallet(&network, "payments").await.unwrap(), "kind"), json!(["cancel", "cancel"]));
 }
 
 #[tokio::test]

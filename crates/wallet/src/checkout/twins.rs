@@ -9,6 +9,7 @@ use chain::{Action, Reference};
 use primitives::Sats;
 
 use super::Row;
+use crate::calls::briefly;
 use crate::list::{could_rewrite, is_digits};
 use crate::pages::Pages;
 use crate::problems::Problems;
@@ -227,7 +228,10 @@ impl Wallet {
     ) -> (Vec<(String, Terms)>, bool) {
         let read = async |from| {
             let page = PageQuery { from, limit: Some(limit) };
-            self.node.account_requests(records.account.key, RequestsQuery::default(), page).await
+            briefly(async || {
+                self.node.account_requests(records.account.key, RequestsQuery::default(), page).await
+            })
+            .await
         };
         let (mut pages, mut references) = (Pages::of_requests(), Vec::new());
         for _ in 0..most_pages {

@@ -18,8 +18,8 @@ const ADVICE: &str = "If an earlier run had such a row in another spelling, put 
 const MAY_BE_A_SUM: &str = "it may be a sum, although it has an address; delete the address if so, and otherwise put the row's own \
     reference back, and check that those above it have not moved";
 
-const MOVED_ADVICE: &str = "Check each such reference against your own records. Then fill in the row's empty cells, or move the \
-    references into the first column, where no other cell can take their place.";
+const MOVED_ADVICE: &str = "Check each such reference against your own records. Then fill in the row's empty cells, delete an unused \
+    column, or move the references into the first column, where no other cell can take their place.";
 
 /// Why no row may be the first to use this reference.
 pub(super) fn fault_of_new(reference: &str) -> Option<String> {
