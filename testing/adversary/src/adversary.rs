@@ -218,7 +218,10 @@ impl Adversary {
                 }
                 return;
             }
-            Ok(Direct::Sealing(_)) if self.forks.can_rig(&cx) => None,
+            // Their honest halves would end the stall with a recovery seal, if they answered each other about floors.
+            Ok(Direct::Sealing(_) | Direct::Floor(_) | Direct::OfferFloor(_)) if self.forks.can_rig(&cx) => {
+                None
+            }
             Ok(Direct::Sealing(message)) => self.slow_voter.censor(&cx, message).map(Direct::Sealing),
             Ok(
                 Direct::Block(block)

@@ -148,7 +148,10 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         // This port serves every route, and has no rate limit.
         operator: Operator { listen: api, ..Operator::default() },
         faults: node::config::Faults { machine_memory, ..Default::default() },
-        basalt: basalt_client::Settings::one(format!("http://{basalt}"), None),
+        basalt: basalt_client::Settings {
+            trust_blocks: true,
+            ..basalt_client::Settings::one(format!("http://{basalt}"), None)
+        },
     }
 }
 

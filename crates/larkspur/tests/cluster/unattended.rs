@@ -69,7 +69,7 @@ fn stand_in(path: &Path) {
 
 fn starts(path: &Path) -> Vec<String> {
     let calls = fs::read_to_string(path.with_extension("calls")).unwrap();
-    let mut calls = Vec::from_iter(calls.lines().map(String::from));
+    let mut calls = Vec::from_iter(calls.lines().filter(|it| !it.starts_with("--version")).map(String::from));
     calls.sort();
     calls
 }

@@ -314,10 +314,10 @@ async fn an_audit_ends_with_an_error_at_a_node_whose_list_of_committees_never_en
         }
     };
 
-    let (code, text) =
-        verdict_at(&network, &proxy::start(network.operator_url("device-1"), repeat).await).await;
+    let liar = proxy::start(network.operator_url("device-1"), repeat).await;
 
-    assert!(code == 1 && text.contains("does not end"), "{code}: {text}");
+    let ends = async || Some(audit_at(&network, &liar).await).filter(|it| it.1.contains("does not end"));
+    assert_eq!(until("the audit gives up on the list", ends).await.0, 1);
 }
 
 #[tokio::test]

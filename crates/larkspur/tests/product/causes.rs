@@ -274,7 +274,7 @@ async fn a_node_runs_any_released_genesis_says_that_its_peers_have_another_and_n
     (genesis["version"], genesis["params"]["emergency_delay_blocks"]) = (json!(3), json!(499_999_999));
     genesis.as_object_mut().unwrap().remove("extensions");
     network.write("other.json", &genesis.to_string());
-    network.configure("producer-3", |config| config.genesis = "other.json".into());
+    network.configure("producer-3", |it| (it.genesis, it.basalt.trust_blocks) = ("other.json".into(), true));
     NODES.into_iter().for_each(|node| network.start(node));
 
     let theirs =

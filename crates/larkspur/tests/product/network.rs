@@ -120,6 +120,7 @@ impl Network {
         let genesis: chain::Genesis = serde_json::from_str(&self.read("genesis.json")).unwrap();
         let genesis = chain::Genesis { version: 5, extensions: Default::default(), ..genesis };
         self.write("genesis.json", &serde_json::to_string(&genesis).unwrap());
+        NODES.into_iter().for_each(|node| self.configure(node, |it| it.basalt.trust_blocks = true));
         self
     }
 

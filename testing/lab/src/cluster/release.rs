@@ -52,7 +52,8 @@ pub(super) fn genesis_version(binary: &Path) -> anyhow::Result<u32> {
         .arg("--version")
         .output()
         .with_context(|| format!("running {}", binary.display()))?;
-    Ok(if said.stdout.starts_with(b"larkspur 0.4.0") { GENESIS_OF_0_4_0 } else { GENESIS_OF_0_3_0 })
+    // The programs of release 0.3.0 call themselves 0.2.0.
+    Ok(if said.stdout.starts_with(b"larkspur 0.2.0") { GENESIS_OF_0_3_0 } else { GENESIS_OF_0_4_0 })
 }
 
 /// The release accepts a founding mark in a machine's `memory` only if no other user can touch it.
