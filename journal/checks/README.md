@@ -30,6 +30,7 @@ Each entry records an independent test, a review or a set of runs, on the code o
 - [promise-check](promise-check.md): every run of the outside check of the promises.
 - [promise-check-0.4.0](promise-check-0.4.0.md): that check on the code of release 0.4.0.
 - [three-tests-of-0.4.0](three-tests-of-0.4.0.md): independent tests of the core, the clients and the operators' tools, with nine finds and their leads.
+- [attack-the-fixes-since-0.4.0](attack-the-fixes-since-0.4.0.md): three reviews of those fixes on a crowded machine, with their finds and leads.
 - [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.
 - [attacking-the-segments-and-thrift](attacking-the-segments-and-thrift.md): an independent check of the store, and of the devices' refusal of waste.
 - [attacking-the-parts-receipts-and-supply](attacking-the-parts-receipts-and-supply.md): an independent check of the lists in parts, receipts, the costly forward and the supply.

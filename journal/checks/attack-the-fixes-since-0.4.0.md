@@ -1,0 +1,56 @@
+# Three independent reviews of the fixes since release 0.4.0
+
+Three testers had half an hour each to read the fixes and break them on real processes. **The machine's load was 60 to 180 for most of that time, so they read far more than they ran, and repeated no find.** Most of these fixes still need a real attack.
+
+## What ran and held
+
+- One soak beside nodes of 0.4.0, with reorgs, kills and markets up to 1,200 sat/vB, paid 266 withdrawals once and in order and saved 115 deposits. It did not reach the amendment to version 4.
+- Lists that 0.4.0 had half paid, or that were killed eight times across both releases, paid 1,548 recipients once.
+- The example exchange's books were right after three deep reorgs and seven wipes, though only one credit was undone.
+- Seven rounds of overlapping power cuts each recovered in 4 to 9 s. No signer of 0.4.0 took part.
+
+## Finds
+
+| Find | Evidence | Now |
+|---|---|---|
+| Each late deposit made a whole batch urgent past the cap: 14 of 0.05 BTC burnt 1.15 BTC. | One run and a control | [Fixed under version 4](../bugs/sweeps-follow-a-spike.md) |
+| `PO-12A` was paid after `PO-12a`, once that had left the outbox. | Three pairs and a control | [Narrowed](../bugs/twin-references.md) |
+| A copy of a spender's key from before its first signature cancelled in the wrong account. | One run | [Narrowed](../bugs/spender-without-its-account.md) |
+| `last_copy` counted a peer that prunes. | One run and a control | [Fixed](../bugs/wipes-in-turn-destroy-the-old-blocks.md) |
+| An endless list of committees exhausted the audit's memory. | One run | [Fixed](../bugs/lying-node-fails-an-honest-vault.md) |
+| The payout of a halted vault evicted the undone payouts. The fix had caused this. | Reading, and then a test | [Fixed](../bugs/undone-posting-strands-deposits.md) |
+| A stranger's reclaims made a poll take thousands of calls. The fix had caused this. | Reading | [Fixed](../chained-forwards.md) |
+| With a dead device or restored disks, no status named a command that worked. The fix had caused this. | Reading | Fixed |
+| Fees that come after a withdrawal cannot fund its sweep. | Reading, and then a test | [Open](../bugs/sealed-fees-cannot-be-spent.md) |
+| Parking a block under version 1 can split a network in mid-upgrade. The fix has caused this. | Reading | [Open](../bugs/first-rules-lose-a-withdrawal.md); the runbook gives a safe order |
+| The API's guide still had clients credit from the event stream, and the wallet's promised to pay a list that it refuses. | Reading, and one run | Both pages are rewritten |
+
+## Tests that became weaker
+
+- Whole lists may be refused in under 1% of seeds, and three reruns of `--new` accept success or a refusal. All still forbid a second payment.
+- The test of an order to discard the record waits for a condition, and has lost its bound of 5 s.
+- The attack that wastes on sweeps never uses the new urgent bid, and several golden tests stay on genesis 6.
+- The model's list of promises has a catch-all arm, so one that is added later would pass unchecked.
+
+## Leads that nobody has followed
+
+Payouts:
+
+- A coordinator of 0.4.0 whose sweep new devices refuse may fall back to a dearer spend path.
+- In a halt, devices judge no payout's fee as waste, so one hostile device could take the whole allowance of the payout that only posts.
+- Two refused deposits make the search blame innocent ones in turn.
+
+The wallet and the API:
+
+- Columns headed `Amount Ft`, `Amount zł` or `Amount 1e-3` are paid as BTC if `--amount-column`, `--unit btc` and a matching `--total` all say so. This was seen.
+- At a node that prunes, `--new` may refuse for good a payment like one whose block is gone, and a quiet stream of deposits may end with `pruned`.
+- `cancel-list` refuses a whole file for one unknown row whose reference may have moved.
+
+Signers and nodes:
+
+- `basalt.signed_blocks` checks no signature on blocks that the older release has already stored, and the check of a burial in stale blocks ignores its starting height.
+- A hidden later twin of a seating that returns just before a snapshot is committed could make the audit fail an honest vault. A device that holds a hidden seating and a seal after it is not covered either.
+- A forced override at the moment when a missing device returns may offer nothing.
+- A pause that 0.4.0 had ended by its date can return at an upgrade.
+- A device that prunes never leaves a longer signed branch, where 0.4.0 did.
+- A signer that has pruned since its start fetches nothing for its stranded node until it restarts.
