@@ -517,3 +517,5 @@ The project's [README](../../README.md) lists the ones that remain.
 - [wallet-shows-an-address-that-one-disk-holds](wallet-shows-an-address-that-one-disk-holds.md): the wallet showed an address that one disk could lose.
 - [wiped-node-denies-a-reclaimable-payment](wiped-node-denies-a-reclaimable-payment.md): a wiped node denied a payment just when it could be reclaimed.
 - [wipes-in-turn-destroy-the-old-blocks](wipes-in-turn-destroy-the-old-blocks.md): wiping nodes in turn destroyed the last copy of the old blocks.
+- [members-that-could-not-be-asked](members-that-could-not-be-asked.md): two ways in which a sound member could fail to vouch.
+- [wiped-node-lacks-a-repeated-credit](wiped-node-lacks-a-repeated-credit.md): a wiped node's feed lacked a repeated credit.

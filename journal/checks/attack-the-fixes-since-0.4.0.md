@@ -30,6 +30,7 @@ Three testers had half an hour each to read the fixes and break them on real pro
 - Whole lists may be refused in under 1% of seeds, and three reruns of `--new` accept success or a refusal. All still forbid a second payment.
 - The test of an order to discard the record waits for a condition, and has lost its bound of 5 s.
 - The attack that wastes on sweeps never uses the new urgent bid, and several golden tests stay on genesis 6.
+- The devices' honest halves began to end the stall of the attack on elections with a recovery seal, so that attack no longer sealed its fork. Its test failed, and the hostile devices now keep their floors to themselves. This one is mended.
 - The model's list of promises has a catch-all arm, so one that is added later would pass unchecked.
 
 ## Leads that nobody has followed
@@ -50,6 +51,7 @@ Signers and nodes:
 
 - `basalt.signed_blocks` checks no signature on blocks that the older release has already stored, and the check of a burial in stale blocks ignores its starting height.
 - A hidden later twin of a seating that returns just before a snapshot is committed could make the audit fail an honest vault. A device that holds a hidden seating and a seal after it is not covered either.
+- A hidden seating of a set that the network went round would fail a fresh audit, if it returned after a later snapshot was signed.
 - A forced override at the moment when a missing device returns may offer nothing.
 - A pause that 0.4.0 had ended by its date can return at an upgrade.
 - A device that prunes never leaves a longer signed branch, where 0.4.0 did.

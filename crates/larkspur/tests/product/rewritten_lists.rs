@@ -159,6 +159,21 @@ async fn no_flag_and_no_command_uses_the_twin_of_a_used_reference() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "it paid that row again")]
+async fn a_date_that_a_spreadsheet_has_rewritten_is_not_paid_again_at_a_node_without_the_index() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let pay = "pay list.csv --total=# --yes --wait --exact-references";
+    write_list(&network, ["JAN-03"]);
+    wallet(&network, pay).await.unwrap();
+
+    write_list(&network, ["2027/01/03"]);
+
+    let elsewhere = format!("{pay} --key restored.key --node {}", network.url("device-2"));
+    wallet(&network, &elsewhere).await.expect_err("it paid that row again");
+}
+
+#[tokio::test]
 async fn a_cell_that_has_moved_into_the_place_of_a_deleted_reference_pays_no_row_again() {
     let network = Network::running().await;
     let pay = async |end: &str| {

@@ -385,6 +385,21 @@ async fn a_key_that_has_signed_for_an_account_signs_nothing_until_one_is_named()
 }
 
 #[tokio::test]
+#[should_panic(expected = "it signed for its own account")]
+async fn a_copy_of_a_spenders_key_that_lacks_the_note_signs_nothing_at_a_node_without_the_index() {
+    let exchange = Exchange::new().await;
+    let (network, hot) = (&exchange.network, exchange.new_key("hot").await);
+    exchange.appoint(hot, 1_000_000).await;
+    fs::copy(network.path("hot.key"), network.path("unused.key")).unwrap();
+    exchange.run(&format!("transfer 90000sat {hot} --reference float --wait --key hot.key")).await.unwrap();
+
+    let command =
+        format!("withdraw 9000sat @ --reference rent --key unused.key --node {}", network.url("device-2"));
+
+    wallet(network, &command).await.expect_err("it signed for its own account");
+}
+
+#[tokio::test]
 async fn a_row_over_the_limit_is_not_signed_and_keeps_no_money_from_smaller_payments() {
     let exchange = Exchange::new().await;
     let (network, hot) = (&exchange.network, exchange.new_key("hot").await);
