@@ -519,3 +519,4 @@ The project's [README](../../README.md) lists the ones that remain.
 - [wipes-in-turn-destroy-the-old-blocks](wipes-in-turn-destroy-the-old-blocks.md): wiping nodes in turn destroyed the last copy of the old blocks.
 - [members-that-could-not-be-asked](members-that-could-not-be-asked.md): two ways in which a sound member could fail to vouch.
 - [wiped-node-lacks-a-repeated-credit](wiped-node-lacks-a-repeated-credit.md): a wiped node's feed lacked a repeated credit.
+- [second-line-ends-basalt](second-line-ends-basalt.md): a second line of greeting ended the simulated Basalt.

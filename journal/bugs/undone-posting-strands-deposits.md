@@ -27,7 +27,7 @@ Its budget leaves the loss out, since the loss is what it is there to end. It co
 
 Our first draft let it rely on any block that a payout may. In an emergency that is an unsealed one, which holds the rewind, and a buried payout would have settled that without any operator's acceptance. It must rely on the sealed block.
 
-An independent review of the fix then saw that this payout would evict the undone payouts, which usually return to the mempool. One rise of the market was enough, and withdrawals that had been paid would have waited out the halt. Coordinators now leave a pending payout alone until three blocks have left it out.
+An independent review of the fix then saw that this payout would evict the undone payouts, which usually return to the mempool. One rise of the market was enough, and withdrawals that had been paid would have waited out the halt. Coordinators now leave a pending payout alone until three blocks have left it out. Our first count of those blocks was the bidder's, which [stays at zero](idle-price-raises-the-next-bid.md) for a payout that only posts a price. A second review saw that such a payout would have kept the vault halted, so the count now also runs from when it entered the mempool. No test stages that payout.
 
 Signers of release 0.4.0 refuse it, so it needs a quorum of newer ones.
 

@@ -33,6 +33,18 @@ Three testers had half an hour each to read the fixes and break them on real pro
 - The devices' honest halves began to end the stall of the attack on elections with a recovery seal, so that attack no longer sealed its fork. Its test failed, and the hostile devices now keep their floors to themselves. This one is mended.
 - The model's list of promises has a catch-all arm, so one that is added later would pass unchecked.
 
+## A fourth review, of the last fixes
+
+It was by reading alone, and found no loss and no disagreement with 0.4.0 about a block or a transaction.
+
+- Two fixes together could have [kept a vault halted](../bugs/undone-posting-strands-deposits.md). That is mended.
+- A spender can have 2,000 requests waiting for the price of 1,000, if half of them are held. That is not mended.
+- Two tests had lost assertions, about a cancelled list and about an amendment that waits. Both have them back.
+- The story of a power cut now forbids only `--without-members` in the alarm, since the status names the plain override. The signer's test of a recovery no longer stages peers that answer without a record. The lab's test of an upgrade starts from genesis 6, and no longer from 5.
+- Six sentences of the README and the changelog claimed too much, and are rewritten.
+
+The first run of all tests on the joined fixes had 13 failures, and one seed showed [a real omission](../bugs/wiped-node-lacks-a-repeated-credit.md). Later runs found that the client's new back-off made a fuzz target wait for a quarter of an hour, and [a fault in the simulated Basalt](../bugs/second-line-ends-basalt.md). One story of a deposit that is mined again failed under a new draw, because its set had stopped forwarding by the time that a node had joined. Its epochs are now twice as long, and it asserts that the set still forwards.
+
 ## Leads that nobody has followed
 
 Payouts:

@@ -55,7 +55,7 @@ const CALLS: &[(&str, &str, Call)] = &[
     ("Page_Waypoint", "@", call!(waypoints(0))),
     ("Page_Coin", "@", call!(coins(Epoch::ZERO, PAGE))),
     ("Outcome", "[@]", call!(submit_batch(&[]))),
-    ("RequestStatus", "[@,null]", call!(requests(Vec::new()))),
+    ("RequestStatus", "[@,null]", call!(requests(vec![query(sample("RequestStatus", 0)["id"].take()); 2]))),
     ("Account", "@", call!(account(KEY))),
     ("AccountProof", "@", call!(account_proof(KEY))),
     ("Page_Entry", "@", call!(account_history(KEY, PAGE))),

@@ -34,12 +34,18 @@ struct Script {
 
 static SCRIPT: LazyLock<Mutex<Script>> = LazyLock::new(Mutex::default);
 
-static IMPOSTOR: LazyLock<Client> = LazyLock::new(|| {
+static IMPOSTOR: LazyLock<String> = LazyLock::new(|| {
     let listener = RUNTIME.block_on(TcpListener::bind("127.0.0.1:0")).expect("a port is free");
     let url = format!("http://{}", listener.local_addr().expect("the port is bound"));
     RUNTIME.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
-    Client::new(&url, None).expect("the URL is sound")
+    url
 });
+
+/// Each request gets a new client, since one that has met failures waits before it asks again.
+fn ask(request: Request) -> Reply {
+    let client = Client::new(&IMPOSTOR, None).expect("the URL is sound");
+    RUNTIME.block_on(client.serve(request))
+}
 
 thread_local! {
     static NODE: (Chain, ScriptedBasalt) = {
@@ -83,7 +89,7 @@ fn requests() -> [Request; 6] {
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let record = |(number, request): (u8, Request)| {
         script().recording = Some(Vec::new());
-        RUNTIME.block_on(LazyLock::force(&IMPOSTOR).serve(request));
+        ask(request);
         [vec![number], script().recording.take().unwrap_or_default().join(SEPARATOR.as_bytes())].concat()
     };
     (0..).zip(requests()).map(record).collect()
@@ -101,7 +107,7 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
 
     let requests = requests();
     let request = requests[usize::from(number) % requests.len()].clone();
-    let reply = RUNTIME.block_on(LazyLock::force(&IMPOSTOR).serve(request.clone()));
+    let reply = ask(request.clone());
     let taken = match (&request, &reply) {
         (Request::Block { .. }, Reply::Block(fetched)) => !matches!(fetched, Fetched::Failed(_)),
         (Request::Mempool { .. }, Reply::Mempool(snapshot)) => snapshot.is_ok(),

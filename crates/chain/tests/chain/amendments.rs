@@ -160,6 +160,8 @@ fn new_rules_can_be_approved_once_new_fee_settings_are_in_force() {
     let (net, mut chain) = while_fee_settings_wait();
 
     while chain.params_at(chain.tip().height.next()).fee_cap != FEES.fee_cap {
+        // Every release must agree on this until a version of the rules changes it.
+        assert_eq!(refusal_of_new_rules(&chain), Some(RequestError::StaleApproval));
         assert!(chain.tip().height < Height(200), "the settings never come into force");
         net.grow(&mut chain, [0]);
     }

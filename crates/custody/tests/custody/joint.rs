@@ -533,4 +533,7 @@ fn a_halted_vault_evicts_no_undone_payout_until_blocks_have_left_it_out() {
     assert!(bench.witness().is_halted_by_a_credit());
     assert!(!bench.witness().peg().books().unwrap().rules().names_payments());
     assert!(bench.ledger.mempool().entries().any(|it| it.txid == baton.txid), "the payouts were evicted");
+
+    mine(&mut bench, BURIED_DEPTH);
+    assert!(bench.witness().peg().books().unwrap().rules().names_payments());
 }

@@ -22,13 +22,17 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let key = config.signing_key();
     let server = Server::bind(config).await.context("starting Basalt")?;
     let for_peers = server.p2p_address().map(|address| format!(", and for peers on {address}"));
-    println!("Basalt is listening on {}{}", server.address(), for_peers.unwrap_or_default());
+    let mut lines =
+        vec![format!("Basalt is listening on {}{}", server.address(), for_peers.unwrap_or_default())];
     if let Some(key) = key {
         let (key, from) = (primitives::Bech32Key(key.key()), server.height() + 1);
-        println!(
+        lines.push(format!(
             "A network whose genesis names no block key can set: signed_blocks = {{ key = \"{key}\", from = {from} }}"
-        );
+        ));
     }
+    // It is one write, since a script may close the pipe once it has the first line.
+    let greeting = lines.join("\n") + "\n";
+    print!("{greeting}");
     server.serve().await?;
     Ok(ExitCode::SUCCESS)
 }

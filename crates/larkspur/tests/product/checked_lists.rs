@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::fates::outbox;
 use crate::lists::{column, list_of, wallet, write_list};
-use crate::network::{Network, RECIPIENT, TOTAL, until};
+use crate::network::{NODES, Network, RECIPIENT, TOTAL, until};
 use crate::proxy::{self, Loss};
 use crate::reruns::{MINERS, withdrawals_made};
 
@@ -63,6 +63,18 @@ async fn a_list_that_pays_out_the_whole_balance_can_be_cancelled() {
 
     assert_eq!(column(&rows, "state"), json!(["submitted", "submitted"]));
     assert_eq!(column(&wallet(&network, "payments").await.unwrap(), "kind"), json!(["cancel", "cancel"]));
+
+    // A miner that met a payment before its cancellation would rightly record that.
+    let ids: Vec<_> = serde_json::from_value(column(&rows, "id")).unwrap();
+    for node in NODES.into_iter().filter(|it| !MINERS.contains(it)) {
+        let has_both = async || {
+            network.client(node).requests(ids.clone()).await.ok()?.into_iter().collect::<Option<Vec<_>>>()
+        };
+        until("it has both cancellations", has_both).await;
+    }
+    MINERS.into_iter().for_each(|miner| network.start(miner));
+    let rows = wallet(&network, "cancel-list list.csv --yes --wait").await.unwrap();
+    assert_eq!((column(&rows, "state"), withdrawals_made(&network).await), (json!(["saved", "saved"]), 0));
 }
 
 #[tokio::test]

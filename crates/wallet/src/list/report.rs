@@ -81,7 +81,7 @@ pub(super) fn report(output: Output, payments: &[Payment]) -> anyhow::Result<()>
                 payments.iter().any(|it| it.refusal.as_ref().is_some_and(|it| it.code == ErrorCode::Busy));
             let advice = match is_full {
                 true => format!(
-                    "It has no room for more until Basalt has paid some. With --wait, the command stays for that. {advice}"
+                    "It has no room for more until some have been recorded or paid. With --wait, the command stays for that. {advice}"
                 ),
                 false => advice.into(),
             };

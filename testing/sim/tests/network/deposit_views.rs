@@ -7,12 +7,12 @@ use bitcoin::TxOut;
 use deposits::status::deposits::DepositState;
 use deposits::status::feed::FeedPlace;
 use primitives::{BasaltHeight, Sats};
-use sim::{HostId, Operators};
+use sim::{HostId, Operators, Topology};
 use store::{MemoryStore, Store};
 use vault::RECLAIM_AFTER_BLOCKS;
 
 use self::shop::{ARCHIVE, COIN, Shop, owner, reader};
-use crate::joining::follower;
+use crate::joining::{follower, topology};
 use crate::{chain, run_while, seconds};
 
 /// So deep that no block is deleted by its age.
@@ -97,7 +97,10 @@ fn a_node_that_has_stopped_pruning_lists_every_deposit() {
 
 #[test]
 fn a_deposit_that_was_mined_again_is_saved_at_a_node_that_keeps_only_its_second_credit() {
-    let (mut shop, host) = shop();
+    // The epochs are longer, so that the address's set outlasts the recovery and the join.
+    let epoch_blocks = 2 * topology().epoch_blocks;
+    let mut shop = Shop::on(Topology { followers: 2, epoch_blocks, ..topology() }, 0);
+    let host = follower(&shop.trial.cluster);
     let to = shop.address(0, 7);
     shop.watch(&to);
     let fork = shop.trial.cluster.ledger().height();
@@ -110,6 +113,8 @@ fn a_deposit_that_was_mined_again_is_saved_at_a_node_that_keeps_only_its_second_
     shop.until("the credit is undone", |it| chain(it, ARCHIVE).has_undone_any_credit());
     shop.trial.cluster.prune(host, Some(NEVER));
     shop.join(host);
+    let oldest = shop.address(books::coins::FORWARDING_SETS, 7).vault.epoch();
+    assert!(oldest <= to.vault.epoch(), "the set has stopped forwarding");
 
     shop.trial.cluster.broadcast(payment).unwrap();
     shop.until("it is credited again", |it| chain(it, ARCHIVE).sealed_advance(owner()) == Sats::ZERO);

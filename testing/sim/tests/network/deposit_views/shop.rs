@@ -47,7 +47,11 @@ pub(super) struct Shop {
 
 impl Shop {
     pub(super) fn open(followers: usize, seed: u64) -> Self {
-        let mut trial = Trial::new(Topology { followers, ..topology() }, seed);
+        Self::on(Topology { followers, ..topology() }, seed)
+    }
+
+    pub(super) fn on(topology: Topology, seed: u64) -> Self {
+        let mut trial = Trial::new(topology, seed);
         trial.takes_deposits = false;
         Self { trial: busy(trial), txids: Vec::new() }
     }
