@@ -520,3 +520,5 @@ The project's [README](../../README.md) lists the ones that remain.
 - [members-that-could-not-be-asked](members-that-could-not-be-asked.md): two ways in which a sound member could fail to vouch.
 - [wiped-node-lacks-a-repeated-credit](wiped-node-lacks-a-repeated-credit.md): a wiped node's feed lacked a repeated credit.
 - [second-line-ends-basalt](second-line-ends-basalt.md): a second line of greeting ended the simulated Basalt.
+- [forward-waits-for-itself](forward-waits-for-itself.md): a forward waited for itself to move the one behind it.
+- [informed-founder-never-founds](informed-founder-never-founds.md): a founder that was informed after a deadline never became warm.

@@ -353,9 +353,11 @@ impl State {
         self.stage == Stage::Unused && chain.last_seal().is_none() && !self.is_past_a_deadline(chain)
     }
 
-    /// Whether its key is unused, and neither chain shows that any device has signed.
+    /// Whether its key was unused at its start, and neither chain shows that any device has signed.
+    ///
+    /// After a deadline its witnesses may have informed it before it has read Basalt's mempool, so the stage does not tell.
     pub(crate) fn is_founding(&self, chain: &Chain) -> bool {
-        self.stage == Stage::Unused && chain.last_seal().is_none() && self.basalt.is_untouched
+        self.past == Past::Blank && chain.last_seal().is_none() && self.basalt.is_untouched
     }
 
     pub(crate) fn become_warm(&mut self, device: Key, because: &str) {

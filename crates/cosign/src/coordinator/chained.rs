@@ -32,6 +32,10 @@ pub(super) fn clear_the_way(
         let last = held_up.conflicts.iter().find_map(|it| it.last_behind.as_deref());
         let Some((into, last)) = held_up.destination(view).zip(last) else { continue };
         let evicts_it = |it: &&Batch| it.conflicts.iter().any(|it| it.txid == last.tx.txid);
+        // It holds the later forward's deposits too, so nothing is in its way.
+        if evicts_it(&held_up) && can_be_made(held_up) {
+            continue;
+        }
         if batches.iter().filter(evicts_it).any(can_be_made) {
             batches.remove(place);
         } else if let Some(mut moved) = moved(view, mempool, into, last) {

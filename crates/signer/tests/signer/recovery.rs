@@ -375,6 +375,19 @@ fn a_founding_mark_counts_only_beside_a_quorum_and_while_neither_chain_shows_a_s
 }
 
 #[test]
+fn a_founder_that_is_informed_after_a_deadline_founds_once_it_has_read_basalts_mempool() {
+    let mut bench = Bench::cold();
+    bench.signer.allow_founding();
+    bench.basalt.is_untouched = false;
+    bench.pass_deadline();
+    assert!(bench.hear(1..=10, &bench.witness()).is_cold);
+
+    bench.basalt.is_untouched = true;
+
+    assert!(!bench.hear(1..=10, &bench.witness()).is_cold);
+}
+
+#[test]
 fn it_stays_cold_while_another_process_answers_with_its_key() {
     let mut bench = Bench::warm();
     bench.reboot();
