@@ -73,7 +73,7 @@ pub(crate) struct State {
     pub(crate) reports_of_a_copy: BTreeMap<Key, Millis>,
     /// Whether those are too many to be all liars, or its own machine says so.
     pub(crate) is_reported_copied: bool,
-    /// What the operator has named, until the chain holds it.
+    /// What the operator has named, until the device can obey that.
     pub(crate) named: Option<Newest>,
     pub(crate) canvass: Canvass,
     pub(crate) floors: Floors,
@@ -245,10 +245,15 @@ impl State {
             )
         };
         let before = progress(self);
-        if let Some(block) = self.named.and_then(|newest| newest.block(chain)) {
+        let is_kept_out = !self.is_warm() && self.is_key_in_use(own);
+        // A device that is kept out holds no bound, so its order waits until the named block is final or has lost.
+        let can_obey = |&block: &BlockId| {
+            !is_kept_out || block.height <= chain.sealed().height || has_lost(chain, block)
+        };
+        if let Some(block) = self.named.and_then(|newest| newest.block(chain)).filter(can_obey) {
             self.named = None;
             self.obey(block, chain, own);
-        } else if self.is_warm() || !self.is_key_in_use(own) {
+        } else if !is_kept_out {
             self.follow_members(chain, own);
             if self.is_asking() && self.stage != Stage::Passed {
                 self.follow_witnesses(chain, own);

@@ -402,6 +402,22 @@ fn it_stays_cold_while_another_process_answers_with_its_key() {
 }
 
 #[test]
+fn an_override_beside_another_holder_of_its_key_takes_effect_although_the_seal_comes_after_the_order() {
+    let mut bench = Bench::cold();
+    let named = bench.network.grow(&mut bench.chain, [0; 12])[0].id();
+    bench.hear(0..=14, &bench.witness());
+    bench.signer.vouch_for(named);
+    for _ in 0..2 {
+        bench.step();
+        assert_eq!(bench.permits(Act::TakePart), Err(Wait::KeyInUse));
+    }
+
+    bench.network.seal_deep(&mut bench.chain);
+
+    assert!(!bench.step().is_cold);
+}
+
+#[test]
 fn it_stays_cold_while_five_devices_say_that_its_key_runs_twice() {
     let mut bench = Bench::warm();
     bench.reboot();
