@@ -83,7 +83,14 @@ impl From<Cursor> for EventId {
 impl fmt::Display for EventId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.cursor)?;
-        self.payouts.iter().try_for_each(|it| write!(f, "-{}.{:08x}", it.seq.0, it.tag))
+        self.payouts.iter().try_for_each(|it| it.fmt(f))
+    }
+}
+
+/// Its part of an [`EventId`].
+impl fmt::Display for ToldPayout {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "-{}.{:08x}", self.seq.0, self.tag)
     }
 }
 

@@ -11,7 +11,7 @@ use super::error::Result;
 use super::index::Index;
 use super::limits::ClientRateLimits;
 use super::monitor::{self, Monitor};
-use super::owners::Owners;
+use super::queue_feed::QueueFeed;
 use super::signatures::Checker;
 use super::view::{Snapshots, for_the_public};
 use crate::Handle;
@@ -40,7 +40,7 @@ pub(crate) struct Shared {
     pub(crate) streams: Option<ConnectionLimiter>,
     /// Bounds the pages of streams that have been read and are not yet charged to their connections.
     pub(crate) uncharged_pages: Arc<Semaphore>,
-    pub(crate) owners: Arc<Owners>,
+    pub(crate) queue_feed: Arc<QueueFeed>,
     pub(crate) monitor: Arc<Monitor>,
     /// The genesis file can run to megabytes, so it is written out once and every answer shares it.
     pub(crate) genesis_json: Arc<OnceLock<Bytes>>,

@@ -12,6 +12,7 @@ mod cors;
 mod deposit_feed;
 mod elections;
 mod error;
+mod event_text;
 mod handle;
 mod host;
 mod index;
@@ -28,6 +29,7 @@ mod relay;
 mod role;
 mod routes;
 mod settings;
+mod shared_events;
 mod signatures;
 mod socket;
 mod sponsor;
@@ -103,7 +105,7 @@ pub async fn serve(
         port: Port::Public,
         streams: Some(ConnectionLimiter::new(limits::stream_limits())),
         uncharged_pages: uncharged_pages(),
-        owners: Arc::default(),
+        queue_feed: Arc::default(),
         checker: Checker::new(network, listeners.public_threads.count()),
         rates,
         index,
@@ -153,7 +155,7 @@ fn app_of_signer(node: Handle) -> App {
         port: Port::Operator,
         streams: None,
         uncharged_pages: uncharged_pages(),
-        owners: Arc::default(),
+        queue_feed: Arc::default(),
         checker: Checker::new(node.genesis().hash(), 1),
         rates: Arc::new(ClientRateLimits::new(None)),
         index: None,

@@ -29,6 +29,8 @@ const MAX_TEST_CONNECTIONS: usize = 4096;
 
 /// What the streams for single accounts may hold together, besides that.
 const STREAM_LIMITS: Limits = Limits { connections: 12_000, bytes: 32 << 20 };
+/// The events that streams of both kinds share, besides that. It holds all three events of a full payout.
+pub(crate) const SHARED_EVENT_BYTES: usize = 8 << 20;
 /// The file descriptors that are kept for peers, the operator, the store and Basalt.
 const OTHER_DESCRIPTORS: usize = 1_536;
 

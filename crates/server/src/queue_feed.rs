@@ -1,71 +1,137 @@
-//! The next events of the queue for one stream. It keeps no log: each is read from a snapshot, at the stream's own cursor.
+//! The next events of the queue for one stream. It keeps no log: each is read from a snapshot, at the stream's own cursor, unless another
+//! stream has just read it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use api::{Cursor, Event, RequestStatus};
+use api::Cursor;
 use primitives::{Key, Seq};
 
 use super::error::Result;
+use super::limits::SHARED_EVENT_BYTES;
 use super::owners::{Found, Owners};
-use super::stream_position::{self, StreamPosition};
-use super::view::Snapshot;
+use super::shared_events::{QueueEvent, SharedEvents};
+use super::stream_position::{self, Stage, StreamPosition};
+use super::view::{Basis, Snapshot};
 
 /// The most events of each kind in a page.
 const LENGTH: usize = 200;
 /// Looking through this many withdrawals costs a client as much as being sent one.
 const ROWS_PER_ITEM: usize = 5;
 
+/// What all streams have read of the queue.
+pub(crate) struct QueueFeed {
+    owners: Owners,
+    events: SharedEvents<Basis>,
+}
+
+#[derive(Default)]
 pub(crate) struct Page {
-    pub(crate) events: Vec<Event>,
+    pub(crate) events: Vec<Arc<QueueEvent>>,
+    /// The memory that it shares with no other stream.
+    pub(crate) bytes: usize,
     /// The cursor once they are all sent. It is past the withdrawals that were left out.
     pub(crate) end: Cursor,
     pub(crate) has_more: bool,
-    /// How many items it counts as in the client's rate limit.
-    pub(crate) cost: usize,
+    /// How many withdrawals it has looked through for their accounts.
+    rows: usize,
 }
 
-/// With an `account`, it leaves out the withdrawals of others. It fails while the node lacks the old blocks that the cursor is in.
-pub(crate) fn page(
-    view: &Snapshot,
-    position: &mut StreamPosition,
+/// A page that is being read.
+struct Reading<'a> {
+    feed: &'a QueueFeed,
+    view: &'a Snapshot,
     account: Option<Key>,
-    owners: &Owners,
-) -> Result<Page> {
-    let queue = view.queue();
-    let end = stream_position::end(queue.counts);
-    position.rewind_after_reorg(end, view.status.basalt_height, |seq| queue.mined_payout(seq));
+    most_bytes: usize,
+    page: Page,
+}
 
-    let (mut events, mut has_more, mut rows) = (Vec::new(), false, 0_usize);
-    let mut read = |seqs: Range<u64>, event: fn(RequestStatus) -> Event| {
-        let reached = if let Some(account) = account {
-            let accounts =
-                |seqs| Vec::from_iter(view.accounts_of(seqs).inspect(|_| rows = rows.saturating_add(1)));
-            let Found { seqs, end } = owners.find(account, seqs.clone(), LENGTH, accounts);
-            let found = seqs.into_iter().flat_map(|seq| queue.withdrawals(Seq(seq), 1));
-            let is_own = |it: &RequestStatus| it.withdrawal.as_ref().is_some_and(|it| it.account == account);
-            events.extend(found.filter(is_own).map(event));
-            end
-        } else {
-            let found = queue.withdrawals(Seq(seqs.start), seqs.clone().take(LENGTH).count());
-            let end = seqs.start.saturating_add(found.len() as u64);
-            events.extend(found.into_iter().map(event));
-            end
-        };
-        has_more |= reached < seqs.end;
+impl Default for QueueFeed {
+    fn default() -> Self {
+        Self { owners: Owners::default(), events: SharedEvents::new(SHARED_EVENT_BYTES) }
+    }
+}
+
+impl QueueFeed {
+    /// With an `account`, it leaves out the withdrawals of others. It fails while the node lacks the old blocks that the cursor is in.
+    ///
+    /// The page ends with the event that takes its own memory to `most_bytes`.
+    pub(crate) fn page(
+        &self,
+        view: &Snapshot,
+        position: &mut StreamPosition,
+        account: Option<Key>,
+        most_bytes: usize,
+    ) -> Result<Page> {
+        let queue = view.queue();
+        let end = stream_position::end(queue.counts);
+        position.rewind_after_reorg(end, view.status.basalt_height, |seq| queue.mined_payout(seq));
+        let cursor = position.id().cursor;
+        check_cursor(view, cursor, account)?;
+
+        let mut reading = Reading { feed: self, view, account, most_bytes, page: Page::default() };
+        let saved = reading.read(Stage::Saved, cursor.saved..end.saved);
+        let paid = reading.read(Stage::Paid, cursor.paid..end.paid.min(saved));
+        let confirmed = cursor.confirmed.zip(end.confirmed);
+        let confirmed = confirmed.map(|(next, end)| reading.read(Stage::Confirmed, next..end.min(paid)));
+        reading.page.events.shrink_to_fit();
+        Ok(Page { end: Cursor { saved, paid, confirmed }, ..reading.page })
+    }
+}
+
+impl Page {
+    /// How many items it counts as in the client's rate limit.
+    pub(crate) fn cost(&self) -> usize {
+        self.events.len().saturating_add(self.rows / ROWS_PER_ITEM)
+    }
+
+    fn push(&mut self, event: Arc<QueueEvent>) {
+        self.bytes = self.bytes.saturating_add(event.unshared_bytes()).saturating_add(size_of_val(&event));
+        self.events.push(event);
+    }
+}
+
+impl Reading<'_> {
+    /// Adds events from the beginning of `range`, and returns how far it has come.
+    fn read(&mut self, stage: Stage, range: Range<u64>) -> u64 {
+        if range.is_empty() {
+            return range.start;
+        }
+        let Found { seqs, end } = self.wanted(range.clone());
+        let reached = self.add(stage, &seqs).unwrap_or(end);
+        self.page.has_more |= reached < range.end;
         reached
-    };
-    let cursor = position.id().cursor;
-    check_cursor(view, cursor, account)?;
-    let saved = read(cursor.saved..end.saved, Event::Saved);
-    let paid = read(cursor.paid..end.paid.min(saved), Event::Paid);
-    let confirmed =
-        cursor.confirmed.zip(end.confirmed).map(|(next, end)| read(next..end.min(paid), Event::Confirmed));
-    Ok(Page {
-        cost: events.len().saturating_add(rows / ROWS_PER_ITEM),
-        events,
-        end: Cursor { saved, paid, confirmed },
-        has_more,
-    })
+    }
+
+    fn wanted(&mut self, range: Range<u64>) -> Found {
+        let Some(account) = self.account else {
+            let end = range.end.min(range.start.saturating_add(LENGTH as u64));
+            return Found { seqs: (range.start..end).collect(), end };
+        };
+        let rows = &mut self.page.rows;
+        let accounts =
+            |seqs| Vec::from_iter(self.view.accounts_of(seqs).inspect(|_| *rows = rows.saturating_add(1)));
+        self.feed.owners.find(account, range, LENGTH, accounts)
+    }
+
+    /// Returns the one of `seqs` before which it had to stop, if any.
+    fn add(&mut self, stage: Stage, seqs: &[u64]) -> Option<u64> {
+        let (queue, shared) = (self.view.queue(), &self.feed.events);
+        let basis = queue.basis();
+        for (&seq, known) in seqs.iter().zip(shared.find(&basis, stage, seqs)) {
+            if self.page.bytes >= self.most_bytes.max(1) {
+                return Some(seq);
+            }
+            let described = || QueueEvent::new(stage, queue.withdrawals(Seq(seq), 1).pop()?);
+            match known.or_else(|| Some(shared.share(&basis, described()?))) {
+                Some(event) if self.account.is_none_or(|it| it == event.account) => self.page.push(event),
+                Some(_) => {}
+                // The next page says why it is missing.
+                None => return Some(seq),
+            }
+        }
+        None
+    }
 }
 
 /// Fails if the node lacks a withdrawal that a stream reads from `cursor` on.

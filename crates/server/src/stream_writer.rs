@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use axum::body::{HttpBody, to_bytes};
 use axum::http::Version;
 use axum::response::Response;
+use bytes::Buf;
 use futures::StreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -22,7 +23,7 @@ pub(crate) async fn write(socket: &mut TcpStream, version: Version, stream: Resp
         return Box::pin(write_last(socket, stream)).await;
     }
     let is_chunked = version != Version::HTTP_10;
-    send(socket, &head(&stream, is_chunked)?).await?;
+    send(socket, &*head(&stream, is_chunked)?).await?;
     let (mut events, mut input) = (stream.into_body().into_data_stream(), [0]);
     loop {
         let next = tokio::select! {
@@ -31,9 +32,10 @@ pub(crate) async fn write(socket: &mut TcpStream, version: Version, stream: Resp
         };
         let Some(Ok(bytes)) = next.unwrap_or(Some(Ok(KEEP_ALIVE.into()))) else { return Ok(()) };
         if is_chunked {
-            send(socket, &[format!("{:X}\r\n", bytes.len()).as_bytes(), &bytes, b"\r\n"].concat()).await?;
+            let length = format!("{:X}\r\n", bytes.len());
+            send(socket, Buf::chain(length.as_bytes(), bytes).chain(&b"\r\n"[..])).await?;
         } else {
-            send(socket, &bytes).await?;
+            send(socket, bytes).await?;
         }
     }
 }
@@ -42,7 +44,7 @@ pub(crate) async fn write(socket: &mut TcpStream, version: Version, stream: Resp
 async fn write_last(socket: &mut TcpStream, answer: Response) -> io::Result<()> {
     let head = head(&answer, false)?;
     let body = to_bytes(answer.into_body(), usize::MAX).await.map_err(io::Error::other)?;
-    send(socket, &[&head[..], &body].concat()).await?;
+    send(socket, Buf::chain(&*head, body)).await?;
     socket.shutdown().await?;
     let mut rest = socket.take(MAX_BODY_BYTES as u64);
     timeout(timeouts::HTTP_CLIENT, tokio::io::copy(&mut rest, &mut tokio::io::sink())).await?.map(drop)
@@ -57,6 +59,6 @@ fn head(stream: &Response, is_chunked: bool) -> io::Result<Vec<u8>> {
     Ok(head)
 }
 
-async fn send(socket: &mut TcpStream, bytes: &[u8]) -> io::Result<()> {
-    timeout(timeouts::HTTP_CLIENT, socket.write_all(bytes)).await?
+async fn send(socket: &mut TcpStream, mut bytes: impl Buf) -> io::Result<()> {
+    timeout(timeouts::HTTP_CLIENT, socket.write_all_buf(&mut bytes)).await?
 }

@@ -1,9 +1,9 @@
-//! One client's event stream: what to read next, and the text of each event.
+//! One client's event stream: what to read next, and when to send it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use api::{Cursor, ErrorCode, Event, EventId, MAX_PAGE, SEEN_HEADER, Status, SyncState};
+use api::{Cursor, Deposit, ErrorCode, Event, EventId, MAX_PAGE, Status, SyncState};
 use p2p::connection_limiter::Charge;
 use primitives::{Height, Key};
 use tokio::sync::watch;
@@ -11,17 +11,21 @@ use tokio::sync::watch;
 use super::app::App;
 use super::deposit_feed::{self, DepositFeed};
 use super::error::{HttpError, Result};
+use super::event_text::EventText;
 use super::limits::ClientQuota;
 use super::monitor::StatusEvent;
 use super::queue_feed;
+use super::shared_events::QueueEvent;
 use super::stream_position::{self, StreamPosition};
 use crate::timeouts;
 use crate::view::need::BOTH_CHAINS;
 
-/// The size of an event with its script and its address, rounded up.
-const EVENT_BYTES: usize = size_of::<Event>() + 256;
-/// Events are written together until they come to this much.
-const WRITE_BYTES: usize = 1_024;
+/// The size of a deposit with its messages, rounded up.
+const DEPOSIT_BYTES: usize = size_of::<Deposit>() + 256;
+/// The JSON of a deposit that has no problem, rounded up.
+const DEPOSIT_JSON_BYTES: usize = 640;
+/// The most that is written at once. A write costs as much as copying ten kilobytes.
+const WRITE_BYTES: usize = 32 << 10;
 
 pub(crate) struct Topics {
     /// Whose withdrawals are wanted, unless all are.
@@ -39,12 +43,16 @@ pub(crate) struct Subscriber {
     position: StreamPosition,
     /// Whether the queue may hold something that has not been read.
     must_read: bool,
-    unsent: VecDeque<Event>,
+    unsent: VecDeque<Arc<QueueEvent>>,
     /// The cursor after those.
     page_end: Option<Cursor>,
+    unsent_deposits: VecDeque<Deposit>,
     /// It follows them, and all other events that it counts.
     unsent_status: Option<Arc<StatusEvent>>,
-    /// The memory charge for the last page, which is held until all of it is sent.
+    /// The memory of the last page, which is held until all of it is sent.
+    page_bytes: usize,
+    /// For that and the text that is being written. They take at most a quarter and a half of the connection's fair share, so that no number
+    /// of streams that follow the queue gets one evicted.
     charge: Charge,
 }
 
@@ -78,7 +86,7 @@ impl Subscriber {
         }
         let mut statuses = app.monitor.subscribe();
         statuses.mark_changed();
-        let (unsent, page_end, unsent_status) = Default::default();
+        let (unsent, page_end, unsent_deposits, unsent_status, page_bytes) = Default::default();
         Ok(Self {
             app,
             quota,
@@ -89,14 +97,16 @@ impl Subscriber {
             must_read: true,
             unsent,
             page_end,
+            unsent_deposits,
             unsent_status,
+            page_bytes,
             charge,
         })
     }
 
     /// The text of at least one event.
     pub(crate) async fn next(&mut self) -> Option<String> {
-        while self.unsent.is_empty() && (self.unsent_status.is_none() || self.must_read) {
+        while !self.has_events() && (self.unsent_status.is_none() || self.must_read) {
             self.end_page();
             if self.must_read {
                 self.read().await?;
@@ -109,32 +119,50 @@ impl Subscriber {
                 self.await_status().await?;
             }
         }
-        if self.unsent.is_empty() {
+        if !self.has_events() {
             self.end_page();
+            let json = &self.unsent_status.take()?.json;
+            let mut text = self.text_for([json.len()].into_iter());
+            text.push(self.position.id(), json);
+            return Some(text.finish());
         }
-        let mut text = String::new();
-        while text.len() < WRITE_BYTES
-            && let Some(event) = self.unsent.pop_front()
-        {
-            self.position.advance(&event);
-            text += &self.text_of(&serde_json::to_string(&event).ok()?);
-        }
-        match self.unsent_status.take_if(|_| text.is_empty()) {
-            Some(status) => Some(self.text_of(&status.json)),
-            None => Some(text),
-        }
+        let text = if self.unsent.is_empty() { self.text_of_deposits()? } else { self.text_of_withdrawals() };
+        self.charge_with(text.capacity());
+        Some(text)
+    }
+
+    fn has_events(&self) -> bool {
+        !self.unsent.is_empty() || !self.unsent_deposits.is_empty()
     }
 
     fn end_page(&mut self) {
         self.page_end.take().into_iter().for_each(|end| self.position.skip_to(end));
-        self.unsent.shrink_to_fit();
-        self.charge_for(0);
+        (self.unsent, self.unsent_deposits) = Default::default();
+        self.hold_page(0);
     }
 
-    /// A stream has its headers only once, so each event repeats `Larkspur-Seen` in a comment.
-    fn text_of(&self, json: &str) -> String {
-        let (seen, id) = (*self.app.node.seen.borrow(), self.position.id());
-        format!(": {SEEN_HEADER} {seen}\nid: {id}\ndata: {json}\n\n")
+    fn text_of_withdrawals(&mut self) -> String {
+        let mut text = self.text_for(self.unsent.iter().map(|it| it.json.len()));
+        while let Some(event) = self.unsent.pop_front_if(|it| text.has_room_for(it.json.len())) {
+            self.position.advance(event.step);
+            text.push(self.position.id(), &event.json);
+        }
+        text.finish()
+    }
+
+    fn text_of_deposits(&mut self) -> Option<String> {
+        let mut text = self.text_for(self.unsent_deposits.iter().map(|_| DEPOSIT_JSON_BYTES));
+        while text.has_room_for(DEPOSIT_JSON_BYTES)
+            && let Some(deposit) = self.unsent_deposits.pop_front()
+        {
+            text.push(self.position.id(), &serde_json::to_string(&Event::Deposit(deposit)).ok()?);
+        }
+        Some(text.finish())
+    }
+
+    fn text_for(&self, lengths: impl Iterator<Item = usize>) -> EventText {
+        let seen = *self.app.node.seen.borrow();
+        EventText::new(seen, lengths, WRITE_BYTES.min(self.charge.fair_share() / 2))
     }
 
     /// A status can be older than the last read, so it only triggers a read and never moves the position.
@@ -151,8 +179,9 @@ impl Subscriber {
     }
 
     async fn read(&mut self) -> Option<()> {
-        let Self { app, position, topics, .. } = self;
-        let page = app.look(BOTH_CHAINS, |it| queue_feed::page(&it, position, topics.account, &app.owners));
+        let Self { app, position, topics, charge, .. } = self;
+        let page = app
+            .look(BOTH_CHAINS, |it| app.queue_feed.page(&it, position, topics.account, charge.fair_share() / 4));
         let Ok(page) = page.await else {
             // A newer status says whether to read again. The last one is then dropped, since it may still say `ready`.
             tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
@@ -169,8 +198,8 @@ impl Subscriber {
                 return Some(());
             }
         };
-        self.charge_for(page.events.capacity());
-        self.quota.pay_for(page.cost).await;
+        self.hold_page(page.bytes);
+        self.quota.pay_for(page.cost()).await;
         (self.page_end, self.must_read, self.unsent) = (Some(page.end), page.has_more, page.events.into());
         Some(())
     }
@@ -195,8 +224,8 @@ impl Subscriber {
         // A page that is cut short has cost as much as a full one.
         let changes = if answer.next.is_some() { MAX_PAGE } else { answer.deposits.len() };
         let read = changes.max(answer.saved.len());
-        self.unsent = feed.update(query, answer).into_iter().map(Event::Deposit).collect();
-        self.charge_for(self.unsent.capacity());
+        self.unsent_deposits = feed.update(query, answer).into();
+        self.hold_page(self.unsent_deposits.capacity().saturating_mul(DEPOSIT_BYTES));
         drop(permit);
         self.quota.pay_for(read).await;
         // A long round must not hold up the withdrawals' events.
@@ -224,11 +253,13 @@ impl Subscriber {
         Some(())
     }
 
-    fn charge_for(&mut self, events: usize) {
-        self.charge.set(
-            events
-                .saturating_mul(EVENT_BYTES)
-                .saturating_add(self.topics.deposits.as_ref().map_or(0, DepositFeed::bytes)),
-        );
+    fn hold_page(&mut self, bytes: usize) {
+        self.page_bytes = bytes;
+        self.charge_with(0);
+    }
+
+    fn charge_with(&mut self, text_bytes: usize) {
+        let followed = self.topics.deposits.as_ref().map_or(0, DepositFeed::bytes);
+        self.charge.set(self.page_bytes.saturating_add(text_bytes).saturating_add(followed));
     }
 }

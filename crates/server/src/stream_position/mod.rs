@@ -5,7 +5,7 @@
 
 mod counts_alone;
 
-use api::{Counts, Cursor, Event, EventId, Status, ToldPayout, WithdrawalStatus};
+use api::{Counts, Cursor, EventId, Status, ToldPayout, WithdrawalStatus};
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
 use books::records::PayoutRecord;
@@ -20,6 +20,30 @@ const NAMED: usize = 12;
 const NEWEST: usize = 7;
 /// The most that an id of release 0.3.0 names.
 const MOST_READ: usize = 64;
+
+/// The three events of each withdrawal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    Saved,
+    Paid,
+    Confirmed,
+}
+
+/// How an event moves a stream's position.
+#[derive(Clone, Copy)]
+pub(crate) struct Step {
+    pub(crate) stage: Stage,
+    pub(crate) seq: Seq,
+    /// The tag of the payout that it reports.
+    pub(crate) payout: Option<u32>,
+}
+
+impl Step {
+    pub(crate) fn of(stage: Stage, withdrawal: &WithdrawalStatus) -> Self {
+        let payment = withdrawal.payment.filter(|_| stage == Stage::Paid);
+        Self { stage, seq: withdrawal.seq, payout: payment.map(|it| tag(it.txid, it.basalt_height)) }
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct StreamPosition {
@@ -71,15 +95,11 @@ impl StreamPosition {
     }
 
     /// Moves past an event that is being sent.
-    pub(crate) fn advance(&mut self, event: &Event) {
-        let (Event::Saved(request) | Event::Paid(request) | Event::Confirmed(request)) = event else {
-            return;
-        };
-        let Some(WithdrawalStatus { seq, payment, .. }) = request.withdrawal else { return };
-        match event {
-            Event::Saved(_) => self.id.cursor.saved = seq.next().0,
-            Event::Confirmed(_) => self.id.cursor.confirmed = Some(seq.next().0),
-            _ => self.advance_past_payment(seq, payment.map(|it| tag(it.txid, it.basalt_height))),
+    pub(crate) fn advance(&mut self, Step { stage, seq, payout }: Step) {
+        match stage {
+            Stage::Saved => self.id.cursor.saved = seq.next().0,
+            Stage::Paid => self.advance_past_payment(seq, payout),
+            Stage::Confirmed => self.id.cursor.confirmed = Some(seq.next().0),
         }
     }
 

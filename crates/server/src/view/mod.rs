@@ -37,6 +37,7 @@ use custody::Custody;
 pub(crate) use need::Unchecked;
 pub(crate) use outflow::Outflow;
 use primitives::{Key, Now};
+pub(crate) use queue::Basis;
 pub(crate) use reads::or_else_soon;
 use replica::{Needs, Replica, Standing};
 pub(crate) use snapshot::{for_the_public, with_doubt_of_the_office};

@@ -7,11 +7,12 @@ use api::{
     Counts, Delay, DelayCause, Page, PageQuery, Payment, RequestStatus, State, Waiting, WaitingCause,
     WithdrawalStatus,
 };
+use bitcoin::BlockHash;
 use books::baton::Baton;
 use books::records::PayoutRecord;
 use chain::Lookup::Found;
 use chain::{Chain, Genesis, Obstacle, RequestError, SAVED_DEPTH, Withdrawal};
-use primitives::{BasaltHeight, Bech32Key, Key, RequestId, Seq};
+use primitives::{BasaltHeight, Bech32Key, BlockId, Key, RequestId, Seq};
 
 use super::View;
 use super::delay::BLOCKS_OF_GRACE;
@@ -21,16 +22,22 @@ use crate::timeouts;
 const TYPICAL_PAYMENT_VBYTES: u64 = 35;
 
 /// All that the state of a withdrawal depends on, besides the chain and its store.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Progress {
     pub(super) counts: Counts,
     pub(super) delay: Option<Delay>,
     is_unmined: bool,
     basalt_height: Option<BasaltHeight>,
+    /// It decides which payouts the store has as mined.
+    basalt_block: Option<BlockHash>,
     /// How many withdrawals the mined baton has paid.
     mined: Seq,
     pending: Option<PayoutRecord>,
 }
+
+/// Two views that have the same one describe every withdrawal alike.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Basis(BlockId, Progress);
 
 /// What the answers about many requests have in common.
 pub(crate) struct Queue<'a> {
@@ -89,6 +96,7 @@ impl View<'_> {
             delay: self.delay(counts),
             is_unmined: self.is_unmined(counts),
             basalt_height: self.basalt_height(),
+            basalt_block: self.basalt_block(),
             mined: self.custody.basalt().baton().map_or(Seq::ZERO, |baton| baton.paid),
             pending: self.custody.payouts().pending(),
         }
@@ -108,6 +116,10 @@ pub(super) fn expected_seconds(genesis: &Genesis, depth: u64, ahead: u64) -> f64
 impl<'a> Queue<'a> {
     pub(super) fn new(chain: &'a Chain, progress: Cow<'a, Progress>) -> Self {
         Self { chain, counts: progress.counts, progress, last_payout: RefCell::default() }
+    }
+
+    pub(crate) fn basis(&self) -> Basis {
+        Basis(self.chain.tip(), Progress::clone(&self.progress))
     }
 
     pub(crate) fn request(&self, id: RequestId) -> Option<RequestStatus> {
