@@ -59,15 +59,22 @@ const MIN_BURST: NonZeroU32 = NonZeroU32::new(2 * (MAX_PAGE / ITEMS_PER_CALL) as
 /// The rate limit of each client address. A test node has none, and nor has the operator's port.
 pub(crate) struct ClientRateLimits {
     per_second: Option<NonZeroU32>,
-    clients: Mutex<BTreeMap<IpAddr, RateLimiter>>,
+    clients: Mutex<BTreeMap<(IpAddr, Allowance), RateLimiter>>,
     started: Instant,
+}
+
+/// Each address has two of the same size. A stream that is behind spends all that it can, which would get its client's calls refused.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Allowance {
+    Calls,
+    Streams,
 }
 
 /// One client's quota in the [`ClientRateLimits`], for routes whose cost depends on what is asked.
 #[derive(Clone)]
 pub(crate) struct ClientQuota {
     rates: Arc<ClientRateLimits>,
-    client: IpAddr,
+    client: (IpAddr, Allowance),
 }
 
 impl ClientRateLimits {
@@ -85,13 +92,13 @@ impl ClientRateLimits {
     }
 
     /// Charges a client for these calls, unless that would take it over its limit.
-    fn try_charge(&self, client: IpAddr, calls: u32, now: Duration) -> bool {
+    fn try_charge(&self, client: (IpAddr, Allowance), calls: u32, now: Duration) -> bool {
         let Some(rate) = self.per_second.filter(|_| calls > 0) else { return true };
         let burst = rate.max(MIN_BURST).get();
         self.clients().entry(client).or_insert(limiter(rate)).try_charge(calls.into(), burst.into(), now)
     }
 
-    fn clients(&self) -> MutexGuard<'_, BTreeMap<IpAddr, RateLimiter>> {
+    fn clients(&self) -> MutexGuard<'_, BTreeMap<(IpAddr, Allowance), RateLimiter>> {
         self.clients.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -122,8 +129,9 @@ impl ClientQuota {
 
     /// Waits until the client can afford this many items of a stream. It pays a page at a time, since it could never afford more.
     pub(crate) async fn pay_for(&self, items: usize) {
+        let streams = Self { rates: self.rates.clone(), client: (self.client.0, Allowance::Streams) };
         for paid in (0..items).step_by(MAX_PAGE) {
-            while self.spend_on(items.saturating_sub(paid).min(MAX_PAGE)).is_err() {
+            while streams.spend_on(items.saturating_sub(paid).min(MAX_PAGE)).is_err() {
                 tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
             }
         }
@@ -150,7 +158,7 @@ pub(crate) async fn admit<F: Future<Output = Result<Response>>>(
     next: impl FnOnce(Request) -> F,
 ) -> Result<Response> {
     let client = request.extensions().get::<SocketAddr>().expect("the listener names the client");
-    let quota = ClientQuota { rates: rates.clone(), client: subscriber(client.ip()) };
+    let quota = ClientQuota { rates: rates.clone(), client: (subscriber(client.ip()), Allowance::Calls) };
     quota.spend(1)?;
     request.extensions_mut().insert(quota);
     let answer = tokio::time::timeout(timeouts::HTTP_CALL, next(request)).await;
@@ -176,10 +184,14 @@ pub(crate) fn stream_limits() -> Limits {
 mod tests {
     use super::*;
 
+    fn host(number: u8) -> (IpAddr, Allowance) {
+        ([10, 0, 0, number].into(), Allowance::Calls)
+    }
+
     #[test]
     fn a_client_that_owes_more_than_its_burst_is_refused() {
         let rates = Arc::new(ClientRateLimits::new(NonZeroU32::new(1)));
-        let quota = ClientQuota { rates, client: [10, 0, 0, 1].into() };
+        let quota = ClientQuota { rates, client: host(1) };
 
         quota.owe_for(1_000 * MAX_PAGE);
 
@@ -189,7 +201,7 @@ mod tests {
     #[test]
     fn one_burst_pays_for_looking_up_twenty_thousand_references() {
         let rates = Arc::new(ClientRateLimits::new(NonZeroU32::new(100)));
-        let quota = ClientQuota { rates, client: [10, 0, 0, 1].into() };
+        let quota = ClientQuota { rates, client: host(1) };
 
         assert!((0..20).all(|_| quota.spend(1).and(quota.spend_on_references(MAX_PAGE)).is_ok()));
         assert!(quota.spend_on_references(MAX_PAGE + 1).is_err());
@@ -198,8 +210,7 @@ mod tests {
     #[test]
     fn each_client_has_a_burst_of_its_own_which_refills_at_the_configured_rate() {
         let limits = ClientRateLimits::new(NonZeroU32::new(1_000));
-        let charge =
-            |host, calls, at| limits.try_charge([10, 0, 0, host].into(), calls, Duration::from_millis(at));
+        let charge = |number, calls, at| limits.try_charge(host(number), calls, Duration::from_millis(at));
 
         assert!(charge(1, 1_000, 0) && !charge(1, 1, 0));
         assert!(charge(2, 1, 0));
@@ -209,10 +220,21 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_stream_can_pay_for_more_than_a_page() {
         let rates = Arc::new(ClientRateLimits::new(NonZeroU32::new(100)));
-        let quota = ClientQuota { rates, client: [10, 0, 0, 1].into() };
+        let quota = ClientQuota { rates, client: host(1) };
 
         let paid = tokio::time::timeout(Duration::from_secs(60), quota.pay_for(MAX_PAGE + 1)).await;
 
         assert!(paid.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_that_has_spent_all_it_may_waits_and_leaves_its_client_a_whole_burst_of_calls() {
+        let rates = Arc::new(ClientRateLimits::new(NonZeroU32::new(1)));
+        let quota = ClientQuota { rates, client: host(1) };
+
+        let paid = tokio::time::timeout(Duration::from_secs(1), quota.pay_for(100 * MAX_PAGE)).await;
+
+        assert!(paid.is_err());
+        assert!(quota.spend_on(MAX_PAGE).and(quota.spend_on(MAX_PAGE)).is_ok());
     }
 }

@@ -180,8 +180,9 @@ impl Subscriber {
 
     async fn read(&mut self) -> Option<()> {
         let Self { app, position, topics, charge, .. } = self;
-        let page = app
-            .look(BOTH_CHAINS, |it| app.queue_feed.page(&it, position, topics.account, charge.fair_share() / 4));
+        let page = app.look(BOTH_CHAINS, |it| {
+            app.queue_feed.page(&it, position, topics.account, charge.fair_share() / 4)
+        });
         let Ok(page) = page.await else {
             // A newer status says whether to read again. The last one is then dropped, since it may still say `ready`.
             tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;

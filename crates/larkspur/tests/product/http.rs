@@ -5,6 +5,7 @@ use api::{
 };
 use bitcoin::ScriptBuf;
 use chain::Request;
+use futures::future::join_all;
 use primitives::Sats;
 use reqwest::Method;
 use serde_json::Value;
@@ -322,6 +323,37 @@ async fn an_event_stream_that_is_resumed_at_another_node_misses_and_repeats_noth
         .await
         .unwrap();
     assert_eq!((page.items[0].id, page.items.len(), page.next), (requests[300].id(), 150, Some(450)));
+}
+
+/// The operator's port has the least memory, so a few streams would fill it if each held a page of its own.
+#[tokio::test]
+async fn fifty_streams_get_every_event_from_their_own_cursors_and_none_is_cut() {
+    const COUNT: u64 = 500;
+    let network = Network::running().await;
+    let (node, sign) = (Client::new(network.operator_url("device-1")), signer(&network).await);
+    let requests = Vec::from_iter((0..COUNT).map(|nonce| sign(nonce, recipient(), 1_000)));
+    answer(async || node.submit_batch(&requests).await).await.unwrap();
+    network.until("device-1", "all are confirmed", |status| status.withdrawals.confirmed == COUNT).await;
+
+    let follow = async |first: u64| {
+        let cursor = Cursor { saved: first, paid: first, confirmed: Some(first) };
+        let mut stream = answer(async || node.events(Some(cursor.into())).await).await.unwrap();
+        let mut next = [first; 3];
+        while next != [COUNT; 3] {
+            let (kind, request) = match stream.next().await.unwrap().expect("the stream was cut") {
+                Event::Saved(request) => (0, request),
+                Event::Paid(request) => (1, request),
+                Event::Confirmed(request) => (2, request),
+                Event::Status(_) | Event::Deposit(_) => continue,
+            };
+            assert_eq!(request.id, requests[next[kind] as usize].id());
+            next[kind] += 1;
+            let [saved, paid, confirmed] = next;
+            assert!(saved >= paid && paid >= confirmed);
+            assert_eq!(stream.cursor().unwrap().cursor, Cursor { saved, paid, confirmed: Some(confirmed) });
+        }
+    };
+    tokio::time::timeout(crate::network::TIMEOUT, join_all((0..50).map(follow))).await.unwrap();
 }
 
 #[tokio::test]
