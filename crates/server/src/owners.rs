@@ -33,16 +33,17 @@ impl Owners {
         seq.saturating_sub(seq % RUN)
     }
 
-    /// Up to `limit` from the beginning of a range of `saved` withdrawals. `read` gives the accounts of a range.
+    /// Up to `limit` from the beginning of a range of `saved` withdrawals. `read` gives the accounts of a range, or `None` if it cannot now.
     pub(crate) fn find(
         &self,
         account: Key,
         saved: Range<u64>,
         limit: usize,
-        read: impl FnOnce(Range<u64>) -> Vec<Key>,
+        read: impl FnOnce(Range<u64>) -> Option<Vec<Key>>,
     ) -> Found {
+        let nothing = Found { seqs: Vec::new(), end: saved.start };
         if saved.is_empty() {
-            return Found { seqs: Vec::new(), end: saved.start };
+            return nothing;
         }
         let (first, wanted) = (Self::first_read_for(saved.start), prefix(account));
         let mut runs = self.0.lock().unwrap_or_else(PoisonError::into_inner);
@@ -52,7 +53,8 @@ impl Owners {
         let (run, end) = (runs.entry(first).or_default(), saved.end.min(first.saturating_add(RUN)));
         let unread = first.saturating_add(run.len() as u64)..end;
         if !unread.is_empty() {
-            run.extend(read(unread).into_iter().map(prefix));
+            let Some(accounts) = read(unread) else { return nothing };
+            run.extend(accounts.into_iter().map(prefix));
         }
         let mut seqs =
             (saved.start..end).filter(|seq| run.get(seq.saturating_sub(first) as usize) == Some(&wanted));
@@ -72,7 +74,7 @@ mod tests {
         for saved in [5, RUN, 2 * RUN + 7] {
             for account in 0..3 {
                 while next[account] < saved {
-                    let read = |seqs: Range<u64>| seqs.inspect(|_| rows_read += 1).map(owner).collect();
+                    let read = |seqs: Range<u64>| Some(seqs.inspect(|_| rows_read += 1).map(owner).collect());
                     let Found { seqs, end } =
                         owners.find(owner(account as u64), next[account]..saved, 100, read);
                     found[account].extend(seqs);

@@ -32,15 +32,24 @@ pub(crate) struct Page {
     pub(crate) bytes: usize,
     /// The cursor once they are all sent. It is past the withdrawals that were left out.
     pub(crate) end: Cursor,
-    pub(crate) has_more: bool,
+    /// It is there if the snapshot had more for this stream.
+    pub(crate) rest: Option<Arc<Rest>>,
     /// How many withdrawals it has looked through for their accounts.
     rows: usize,
+}
+
+/// What a page knew of its snapshot. To keep the snapshot itself would let a slow reader hold on to an old state of the store.
+pub(crate) struct Rest {
+    basis: Basis,
+    end: Cursor,
 }
 
 /// A page that is being read.
 struct Reading<'a> {
     feed: &'a QueueFeed,
-    view: &'a Snapshot,
+    /// Without one, it takes only what other streams have read.
+    view: Option<&'a Snapshot>,
+    rest: Arc<Rest>,
     account: Option<Key>,
     most_bytes: usize,
     page: Page,
@@ -69,13 +78,21 @@ impl QueueFeed {
         let cursor = position.id().cursor;
         check_cursor(view, cursor, account)?;
 
-        let mut reading = Reading { feed: self, view, account, most_bytes, page: Page::default() };
-        let saved = reading.read(Stage::Saved, cursor.saved..end.saved);
-        let paid = reading.read(Stage::Paid, cursor.paid..end.paid.min(saved));
-        let confirmed = cursor.confirmed.zip(end.confirmed);
-        let confirmed = confirmed.map(|(next, end)| reading.read(Stage::Confirmed, next..end.min(paid)));
-        reading.page.events.shrink_to_fit();
-        Ok(Page { end: Cursor { saved, paid, confirmed }, ..reading.page })
+        let (rest, page) = (Arc::new(Rest { basis: queue.basis(), end }), Page::default());
+        Ok(Reading { feed: self, view: Some(view), rest, account, most_bytes, page }.page_from(cursor))
+    }
+
+    /// The page after one that had this `rest`, if other streams have read it. It needs no roll call, since it holds only what a longer
+    /// page would have held.
+    pub(crate) fn next_page(
+        &self,
+        rest: Arc<Rest>,
+        cursor: Cursor,
+        account: Option<Key>,
+        most_bytes: usize,
+    ) -> Option<Page> {
+        let reading = Reading { feed: self, view: None, rest, account, most_bytes, page: Page::default() };
+        Some(reading.page_from(cursor)).filter(|it| it.end != cursor)
     }
 }
 
@@ -92,6 +109,16 @@ impl Page {
 }
 
 impl Reading<'_> {
+    fn page_from(mut self, cursor: Cursor) -> Page {
+        let end = self.rest.end;
+        let saved = self.read(Stage::Saved, cursor.saved..end.saved);
+        let paid = self.read(Stage::Paid, cursor.paid..end.paid.min(saved));
+        let confirmed = cursor.confirmed.zip(end.confirmed);
+        let confirmed = confirmed.map(|(next, end)| self.read(Stage::Confirmed, next..end.min(paid)));
+        self.page.events.shrink_to_fit();
+        Page { end: Cursor { saved, paid, confirmed }, ..self.page }
+    }
+
     /// Adds events from the beginning of `range`, and returns how far it has come.
     fn read(&mut self, stage: Stage, range: Range<u64>) -> u64 {
         if range.is_empty() {
@@ -99,7 +126,9 @@ impl Reading<'_> {
         }
         let Found { seqs, end } = self.wanted(range.clone());
         let reached = self.add(stage, &seqs).unwrap_or(end);
-        self.page.has_more |= reached < range.end;
+        if reached < range.end {
+            self.page.rest = Some(self.rest.clone());
+        }
         reached
     }
 
@@ -108,25 +137,24 @@ impl Reading<'_> {
             let end = range.end.min(range.start.saturating_add(LENGTH as u64));
             return Found { seqs: (range.start..end).collect(), end };
         };
-        let rows = &mut self.page.rows;
+        let (view, rows) = (self.view, &mut self.page.rows);
         let accounts =
-            |seqs| Vec::from_iter(self.view.accounts_of(seqs).inspect(|_| *rows = rows.saturating_add(1)));
+            |seqs| Some(Vec::from_iter(view?.accounts_of(seqs).inspect(|_| *rows = rows.saturating_add(1))));
         self.feed.owners.find(account, range, LENGTH, accounts)
     }
 
     /// Returns the one of `seqs` before which it had to stop, if any.
     fn add(&mut self, stage: Stage, seqs: &[u64]) -> Option<u64> {
-        let (queue, shared) = (self.view.queue(), &self.feed.events);
-        let basis = queue.basis();
-        for (&seq, known) in seqs.iter().zip(shared.find(&basis, stage, seqs)) {
+        let (queue, basis, shared) = (self.view.map(Snapshot::queue), &self.rest.basis, &self.feed.events);
+        for (&seq, known) in seqs.iter().zip(shared.find(basis, stage, seqs)) {
             if self.page.bytes >= self.most_bytes.max(1) {
                 return Some(seq);
             }
-            let described = || QueueEvent::new(stage, queue.withdrawals(Seq(seq), 1).pop()?);
-            match known.or_else(|| Some(shared.share(&basis, described()?))) {
+            let described = || QueueEvent::new(stage, queue.as_ref()?.withdrawals(Seq(seq), 1).pop()?);
+            match known.or_else(|| Some(shared.share(basis, described()?))) {
                 Some(event) if self.account.is_none_or(|it| it == event.account) => self.page.push(event),
                 Some(_) => {}
-                // The next page says why it is missing.
+                // The next snapshot has it, or says why not.
                 None => return Some(seq),
             }
         }

@@ -14,7 +14,7 @@ use super::error::{HttpError, Result};
 use super::event_text::EventText;
 use super::limits::ClientQuota;
 use super::monitor::StatusEvent;
-use super::queue_feed;
+use super::queue_feed::{self, Page, Rest};
 use super::shared_events::QueueEvent;
 use super::stream_position::{self, StreamPosition};
 use crate::timeouts;
@@ -46,6 +46,7 @@ pub(crate) struct Subscriber {
     unsent: VecDeque<Arc<QueueEvent>>,
     /// The cursor after those.
     page_end: Option<Cursor>,
+    rest: Option<Arc<Rest>>,
     unsent_deposits: VecDeque<Deposit>,
     /// It follows them, and all other events that it counts.
     unsent_status: Option<Arc<StatusEvent>>,
@@ -86,7 +87,7 @@ impl Subscriber {
         }
         let mut statuses = app.monitor.subscribe();
         statuses.mark_changed();
-        let (unsent, page_end, unsent_deposits, unsent_status, page_bytes) = Default::default();
+        let (unsent, page_end, rest, unsent_deposits, unsent_status, page_bytes) = Default::default();
         Ok(Self {
             app,
             quota,
@@ -97,6 +98,7 @@ impl Subscriber {
             must_read: true,
             unsent,
             page_end,
+            rest,
             unsent_deposits,
             unsent_status,
             page_bytes,
@@ -179,10 +181,16 @@ impl Subscriber {
     }
 
     async fn read(&mut self) -> Option<()> {
-        let Self { app, position, topics, charge, .. } = self;
-        let page = app.look(BOTH_CHAINS, |it| {
-            app.queue_feed.page(&it, position, topics.account, charge.fair_share() / 4)
-        });
+        let Self { app, position, topics: Topics { account, .. }, .. } = self;
+        let (feed, most_bytes) = (&app.queue_feed, self.charge.fair_share() / 4);
+        let next_page = |rest| feed.next_page(rest, position.id().cursor, *account, most_bytes);
+        if let Some(page) = self.rest.take().and_then(next_page) {
+            self.begin_page(page).await;
+            // Nothing else makes a stream give way while it passes over other accounts' withdrawals.
+            tokio::task::consume_budget().await;
+            return Some(());
+        }
+        let page = app.look(BOTH_CHAINS, |it| feed.page(&it, position, *account, most_bytes));
         let Ok(page) = page.await else {
             // A newer status says whether to read again. The last one is then dropped, since it may still say `ready`.
             tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
@@ -199,10 +207,15 @@ impl Subscriber {
                 return Some(());
             }
         };
+        self.begin_page(page).await;
+        Some(())
+    }
+
+    async fn begin_page(&mut self, page: Page) {
         self.hold_page(page.bytes);
         self.quota.pay_for(page.cost()).await;
-        (self.page_end, self.must_read, self.unsent) = (Some(page.end), page.has_more, page.events.into());
-        Some(())
+        (self.page_end, self.must_read) = (Some(page.end), page.rest.is_some());
+        (self.unsent, self.rest) = (page.events.into(), page.rest);
     }
 
     async fn read_deposits(&mut self, account: Key, query: deposit_feed::Query) -> Option<()> {
