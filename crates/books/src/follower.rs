@@ -668,6 +668,10 @@ impl Peg for Follower {
         self.posted(height).map(|(_, holder)| holder)
     }
 
+    fn block_hash(&self, height: BasaltHeight) -> Option<bitcoin::BlockHash> {
+        (height <= self.buried()?).then(|| headers::hash_at(&*self.store, height))?
+    }
+
     fn is_vault(&self, script: &bitcoin::Script, sets: usize) -> Option<bool> {
         Address::of(script).map_or(Some(false), |address| self.books()?.is_among_first(sets, address))
     }

@@ -18,6 +18,10 @@ pub(super) fn get(store: &dyn Store, height: BasaltHeight, hash: BlockHash) -> O
     HEADERS.get(store, &height.0.into()).filter(|tip| tip.hash() == hash)
 }
 
+pub(super) fn hash_at(store: &dyn Store, height: BasaltHeight) -> Option<BlockHash> {
+    HEADERS.get(store, &height.0.into()).map(|tip| tip.hash())
+}
+
 pub(super) fn put(store: &dyn Store, tip: &Tip) {
     HEADERS.put(store, &tip.height().0.into(), tip);
 }

@@ -16,7 +16,7 @@ use crate::types::{Action, Block, CheckedRequest, Claim, Request, RequestError, 
 /// never recorded cost nothing. Each ticket has its own room, so no flood displaces what another ticket's block held.
 const BLOCKS_PER_TICKET: usize = 4;
 
-/// How many are looked at each time that the tip moves.
+/// How many are looked at at each [`Chain::tidy`].
 const PAGE: usize = 1_024;
 
 /// The keys of an account's named requests begin here, far above any nonce that it can reach.

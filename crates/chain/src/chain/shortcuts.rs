@@ -10,6 +10,17 @@ impl Chain {
         self.newest_rules = newest;
     }
 
+    /// Panics if the mempool's bookkeeping differs from what a pass over all of its requests gives.
+    pub fn audit_mempool(&self) {
+        self.mempool.audit(self.admission());
+    }
+
+    /// Works out now which requests are held, and does not wait until that is asked.
+    pub fn judge_all_requests(&mut self) {
+        let (mempool, tip) = self.mempool_at_tip();
+        mempool.mark_all(tip);
+    }
+
     /// [`submit_checked`](Self::submit_checked) for a request that no block records.
     pub fn submit_new(&mut self, request: CheckedRequest) -> Result<Submitted, RequestError> {
         let (mempool, tip) = self.mempool_at_tip();

@@ -34,7 +34,8 @@ impl Chain {
     }
 
     fn allowances(&self, account: Key, keys: RangeInclusive<Key>) -> impl Iterator<Item = Allowance> {
-        let (slot, waiting) = (self.admission().slot, self.mempool.costs_by_signer(account));
+        let (slot, waiting) =
+            (self.admission().slot, self.mempool.costs_by_signer(account, self.admission()));
         let terms = |it: &Spender| (it.daily_limit, it.is_revoked);
         let rows = self.tip_state.spenders.range((account, *keys.start())..=(account, *keys.end()));
         rows.map(move |(row @ &(_, key), &spender)| {
@@ -51,7 +52,8 @@ impl Chain {
 
     /// Whether a spender could have one more request that takes `cost`, as far as its authority and its limit go.
     pub fn check_allowance(&self, account: Key, spender: Key, cost: Sats) -> Result<(), RequestError> {
-        let ahead = self.mempool.costs_by_signer(account).remove(&spender).unwrap_or_default();
+        let ahead =
+            self.mempool.costs_by_signer(account, self.admission()).remove(&spender).unwrap_or_default();
         self.admission().behind(ahead).check_limit(account, spender, cost)
     }
 }

@@ -46,6 +46,7 @@ pub(super) struct Entry {
     /// What it was expected to take from its account when it arrived.
     pub(super) cost: Sats,
     /// Whether the fee is above its maximum or, if it is named, the earlier requests leave too little of the balance or of its spender's limit.
+    /// **It is out of date until its account is [marked](super::holds).**
     pub(super) is_held: bool,
     /// If it is held, what its signer's earlier requests then took.
     pub(super) ahead: Sats,
@@ -87,11 +88,25 @@ impl Room {
 
 impl Entry {
     pub(super) fn request(&self) -> &Request {
+        #[cfg(feature = "testing")]
+        crate::testing::note_look();
         self.checked.request()
     }
 }
 
 pub(super) type Entries = imbl::OrdMap<Place, Entry>;
+
+/// An account's requests: those with nonces, and then the named ones.
+pub(super) fn of_account(entries: &Entries, account: Key) -> impl Iterator<Item = &Entry> {
+    entries.range((account, Claim::Nonce(0))..=*named_places(account).end()).map(|(_, entry)| entry)
+}
+
+/// The accounts of entries that are in the order of their places.
+pub(super) fn accounts_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Key> {
+    let mut accounts = Vec::from_iter(entries.map(|entry| entry.place.0));
+    accounts.dedup();
+    accounts
+}
 
 /// An account's requests with nonces, by nonce.
 pub(super) fn numbered(entries: &Entries, account: Key) -> impl Iterator<Item = &Entry> {

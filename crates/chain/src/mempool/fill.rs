@@ -6,21 +6,23 @@ use std::collections::{BTreeMap, BinaryHeap};
 use primitives::Key;
 
 use super::Mempool;
-use super::entry::{Class, Entry};
-use crate::rules::{Draft, spenders};
+use super::entry::{Class, Entry, accounts_of};
+use crate::rules::{Admission, Draft, spenders};
 use crate::types::{Claim, Request};
 
 /// How many withdrawals a block takes from one signer before others have their turn.
 const WITHDRAWALS_PER_TURN: usize = 20;
 
 impl Mempool {
-    /// Runs up to `limit` requests through `draft`, and returns those that it took.
+    /// Runs up to a block of requests through `draft`, and returns those that it took.
     ///
     /// Revocations go first, in up to half of the block, and those first that guard the most. Withdrawals follow.
     /// The signers take turns, in the order in which their requests came, so a long list holds nobody back.
-    pub(crate) fn fill(&self, draft: &mut Draft<'_>, producer: Key, limit: usize) -> Vec<Request> {
+    pub(crate) fn fill(&self, draft: &mut Draft<'_>, producer: Key, tip: Admission<'_>) -> Vec<Request> {
+        let limit = tip.genesis.params.max_block_requests;
         let mut taken = Vec::from_iter(self.for_own_block(producer).and_then(|own| draft.take(own)));
-        let mut named = Vec::from_iter(self.named());
+        let entries = self.with_marks_of(accounts_of(self.named()), tip);
+        let mut named = Vec::from_iter(entries.values().filter(|entry| entry.request().nonce().is_none()));
         named.sort_by_key(|entry| entry.arrival);
         let mut counts = BTreeMap::<Key, u64>::new();
         let mut revocations =

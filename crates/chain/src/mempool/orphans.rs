@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use primitives::Slot;
 
 use crate::state::State;
-use crate::types::{SignedHeader, Ticket};
+use crate::types::{RigId, SignedHeader, Ticket};
 
 /// One header for each winning ticket that the sealed chain has not counted and a later block still could.
 ///
@@ -27,9 +27,13 @@ impl OrphanPool {
         self.0.retain(|&ticket, _| may_yet_count(ticket, sealed, slot));
     }
 
-    /// Oldest first.
-    pub(crate) fn headers(&self) -> impl Iterator<Item = &SignedHeader> {
-        self.0.values()
+    /// Those from the slot at which an election has `opened`, if it has, oldest first.
+    pub(crate) fn headers_since(
+        &self,
+        opened: Option<Slot>,
+    ) -> impl Iterator<Item = &SignedHeader> + use<'_> {
+        let since = |slot| self.0.range(Ticket { slot, rig: RigId(0) }..);
+        opened.into_iter().flat_map(since).map(|(_, header)| header)
     }
 }
 

@@ -45,17 +45,22 @@ pub(super) fn ahead_of_named(
     let account = tip.state.account(&request.account);
     let named = counted(request, tip, |is_held| totals.named_besides(entries, request, is_held));
     let signed = counted(request, tip, |is_held| totals.signed_besides(entries, request, is_held));
-    let with_nonces =
-        ready(entries, request.account, account).filter(|it| it.request().reference != request.reference);
+    let with_nonces = ready(entries, request.account, account, |it| it.is_held)
+        .filter(|it| it.request().reference != request.reference);
     let after_named = (signed.count, account.balance.saturating_sub(named.cost()));
     let each = u64::from(request.spender.is_none());
     with_nonces.fold(after_named, |(count, left), entry| (count + each, left.saturating_sub(entry.cost)))
 }
 
 /// The requests with nonces that the next blocks can record.
-pub(super) fn ready(entries: &Entries, key: Key, mut account: Account) -> impl Iterator<Item = &Entry> {
+pub(super) fn ready(
+    entries: &Entries,
+    key: Key,
+    mut account: Account,
+    is_held: impl Fn(&Entry) -> bool,
+) -> impl Iterator<Item = &Entry> {
     numbered(entries, key).map_while(move |entry| {
-        let is_next = entry.request().nonce() == Some(account.nonce) && !entry.is_held;
+        let is_next = entry.request().nonce() == Some(account.nonce) && !is_held(entry);
         let balance = account.balance.checked_sub(entry.cost).filter(|_| is_next)?;
         account = Account { balance, nonce: account.nonce.saturating_add(1) };
         Some(entry)
@@ -66,29 +71,35 @@ pub(super) fn offers_too_little(request: &Request, tip: Admission<'_>) -> bool {
     request.action.max_fee().is_some_and(|most| tip.fee(request) > most)
 }
 
-/// Works out which requests are held at a new tip, whose price and balances may differ from the last one's.
-pub(super) fn mark_held(entries: &mut Entries, tip: Admission<'_>) {
-    let is_wrong = |entry: &&Entry| entry.is_held != offers_too_little(entry.request(), tip);
-    for (place, is_held) in
-        Vec::from_iter(entries.values().filter(is_wrong).map(|it| (it.place, !it.is_held)))
-    {
-        _ = entries.entry(place).and_modify(|entry| (entry.is_held, entry.ahead) = (is_held, Sats::ZERO));
-    }
-    let with_named = entries.values().filter(|entry| entry.request().nonce().is_none());
-    let mut with_named = Vec::from_iter(with_named.map(|entry| entry.place.0));
-    with_named.dedup();
-    for key in with_named {
-        let account = tip.state.account(&key);
-        let mut left = account.balance.saturating_sub(ready(entries, key, account).map(|it| it.cost).sum());
-        let mut named = Vec::from_iter(named(entries, key).filter(|entry| !entry.is_held).cloned());
-        named.sort_by_key(|entry| entry.arrival);
-        let mut by_signer = BTreeMap::<Key, Sats>::new();
-        for entry in named {
-            let ahead = by_signer.entry(entry.request().signer()).or_default();
-            match tip.behind(*ahead).admit(entry.request(), left) {
-                Ok(after) => (*ahead, left) = (*ahead + left.saturating_sub(after), after),
-                Err(_) => _ = entries.insert(entry.place, Entry { is_held: true, ahead: *ahead, ..entry }),
+/// Works out which of an account's requests are held at the tip. Returns those whose marks were wrong, with the right ones.
+pub(super) fn with_new_marks(entries: &Entries, key: Key, tip: Admission<'_>) -> Vec<Entry> {
+    let mut changed = Vec::new();
+    let mut mark = |entry: &Entry, is_held, ahead| {
+        if (entry.is_held, entry.ahead) != (is_held, ahead) {
+            changed.push(Entry { is_held, ahead, ..entry.clone() });
+        }
+    };
+    let is_too_cheap = |entry: &Entry| offers_too_little(entry.request(), tip);
+    numbered(entries, key).for_each(|entry| mark(entry, is_too_cheap(entry), Sats::ZERO));
+    let account = tip.state.account(&key);
+    let mut left =
+        account.balance.saturating_sub(ready(entries, key, account, is_too_cheap).map(|it| it.cost).sum());
+    let mut named = Vec::from_iter(named(entries, key));
+    named.sort_unstable_by_key(|entry| entry.arrival);
+    let mut by_signer = BTreeMap::<Key, Sats>::new();
+    for entry in named {
+        if is_too_cheap(entry) {
+            mark(entry, true, Sats::ZERO);
+            continue;
+        }
+        let ahead = by_signer.entry(entry.request().signer()).or_default();
+        match tip.behind(*ahead).admit(entry.request(), left) {
+            Ok(after) => {
+                mark(entry, false, Sats::ZERO);
+                (*ahead, left) = (*ahead + left.saturating_sub(after), after);
             }
+            Err(_) => mark(entry, true, *ahead),
         }
     }
+    changed
 }

@@ -113,6 +113,11 @@ impl Signatures {
         all.iter().find(|it| it.request().signer() != waiting.signer() && can_pay(it.request())).cloned()
     }
 
+    /// The requests of which it has any.
+    pub(super) fn requests(&self) -> impl Iterator<Item = RequestId> {
+        self.by_request.keys().copied()
+    }
+
     pub(super) fn sealed(&mut self, height: Height) {
         for signed in self.by_request.values_mut().filter(|it| it.recorded_at <= Some(height)) {
             signed.recorded_at = None;

@@ -31,7 +31,7 @@ enum Group {
     Revocations,
 }
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(super) struct Totals(BTreeMap<(Key, Group), Total>);
 
 impl Total {
@@ -52,12 +52,6 @@ impl Total {
 }
 
 impl Totals {
-    pub(super) fn of(entries: &Entries) -> Self {
-        let mut totals = Self::default();
-        entries.values().for_each(|entry| totals.insert(entry));
-        totals
-    }
-
     pub(super) fn insert(&mut self, entry: &Entry) {
         for group in groups_of(entry) {
             let total = self.0.entry(group).or_default();

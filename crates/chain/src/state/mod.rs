@@ -20,6 +20,6 @@ pub use loader::Loader;
 pub(crate) use references::{BestReferences, Searched, UsedReferences};
 pub(crate) use seal_log::SealLog;
 pub use snapshot::Candidacy;
-pub(crate) use snapshot::{Change, Delta, ExtensionDelta, State};
+pub(crate) use snapshot::{Change, Delta, ExtensionDelta, SideStates, State};
 pub use tables::complete_request_index;
 pub(crate) use tree::{BlockTree, TreeNode};

@@ -4,9 +4,11 @@
 //! it or one of its ancestors. Fork choice passes over parked blocks.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
+use imbl::{OrdMap, Vector};
 use primitives::{BasaltHeight, BlockHash, BlockId, Height, Slot};
 use vault::SignerSet;
 
@@ -38,10 +40,13 @@ pub(crate) type Rank = (Height, Reverse<Slot>, u64, BlockHash);
 
 pub(crate) struct BlockTree {
     root: BlockId,
-    nodes: Arc<BTreeMap<BlockId, TreeNode>>,
+    /// A snapshot shares this and the next, and no block copies either of them.
+    nodes: OrdMap<BlockId, Arc<TreeNode>>,
     /// The best chain above the root.
-    best: Arc<VecDeque<BlockHash>>,
+    best: Vector<BlockHash>,
     by_ticket: BTreeSet<(Ticket, BlockId)>,
+    /// The blocks that are not parked, without the root, by their Basalt heights.
+    accepted: BTreeSet<(BasaltHeight, BlockId)>,
     /// The parked blocks whose parents are not, each with the buried height at which its credits were last refused.
     waiting: BTreeMap<BlockId, Option<BasaltHeight>>,
 }
@@ -51,14 +56,21 @@ const LEAST_HASH: BlockHash = BlockHash([0; 32]);
 impl BlockTree {
     pub(crate) fn new(root: TreeNode) -> Self {
         let id = root.header.id();
-        let nodes = Arc::new(BTreeMap::from([(id, root)]));
-        Self { root: id, nodes, best: Arc::default(), by_ticket: BTreeSet::new(), waiting: BTreeMap::new() }
+        let (best, by_ticket, accepted, waiting) = Default::default();
+        Self { root: id, nodes: OrdMap::unit(id, root.into()), best, by_ticket, accepted, waiting }
     }
 
     /// All that queries read.
     pub(crate) fn snapshot(&self) -> Self {
-        let (by_ticket, waiting) = Default::default();
-        Self { root: self.root, nodes: self.nodes.clone(), best: self.best.clone(), by_ticket, waiting }
+        let (by_ticket, accepted, waiting) = Default::default();
+        Self {
+            root: self.root,
+            nodes: self.nodes.clone(),
+            best: self.best.clone(),
+            by_ticket,
+            accepted,
+            waiting,
+        }
     }
 
     pub(crate) fn root(&self) -> BlockId {
@@ -80,7 +92,9 @@ impl BlockTree {
     }
 
     pub(crate) fn get(&self, id: BlockId) -> Option<&TreeNode> {
-        self.nodes.get(&id)
+        #[cfg(feature = "testing")]
+        crate::testing::note_look();
+        self.nodes.get(&id).map(|node| &**node)
     }
 
     pub(crate) fn is_parked(&self, id: BlockId) -> bool {
@@ -180,13 +194,30 @@ impl BlockTree {
             self.waiting.insert(id, None);
         }
         self.by_ticket.insert((node.header.ticket(), id));
-        Arc::make_mut(&mut self.nodes).insert(id, node);
+        self.accepted.extend((!node.parked).then_some((node.header.basalt_height, id)));
+        self.nodes.insert(id, node.into());
     }
 
     /// The blocks that are not parked, lowest first and without the root.
     pub(crate) fn accepted(&self) -> impl Iterator<Item = (BlockId, &Header)> {
         let accepted = self.nodes.iter().filter(|&(&id, node)| id != self.root && !node.parked);
         accepted.map(|(&id, node)| (id, &node.header))
+    }
+
+    /// Those of them whose Basalt heights are above `height`, each with its own.
+    pub(crate) fn accepted_above(
+        &self,
+        height: Option<BasaltHeight>,
+    ) -> impl Iterator<Item = (BasaltHeight, BlockId)> {
+        let greatest = BlockId { height: Height::MAX, hash: BlockHash([u8::MAX; 32]) };
+        self.accepted.range((height.map_or(Unbounded, |it| Excluded((it, greatest))), Unbounded)).copied()
+    }
+
+    fn set_parked(&mut self, id: BlockId, parked: bool) {
+        let Some(node) = self.nodes.get_mut(&id).map(Arc::make_mut) else { return };
+        node.parked = parked;
+        let row = (node.header.basalt_height, id);
+        _ = if parked { self.accepted.remove(&row) } else { self.accepted.insert(row) };
     }
 
     /// Parks a block and its descendants, and returns them. The caller moves the best chain off them.
@@ -197,7 +228,7 @@ impl BlockTree {
         let subtree = self.subtree(id);
         for &id in &subtree {
             self.waiting.remove(&id);
-            Arc::make_mut(&mut self.nodes).entry(id).and_modify(|node| node.parked = true);
+            self.set_parked(id, true);
         }
         self.waiting.insert(id, None);
         subtree
@@ -206,7 +237,7 @@ impl BlockTree {
     /// Unparks a waiting block. Its children wait in its place, and are returned.
     pub(crate) fn unpark(&mut self, id: BlockId) -> Vec<BlockId> {
         self.waiting.remove(&id);
-        Arc::make_mut(&mut self.nodes).entry(id).and_modify(|node| node.parked = false);
+        self.set_parked(id, false);
         let level = self.level(id.height.next());
         let children: Vec<_> = level.filter(|(_, parent)| *parent == id.hash).map(|(id, _)| id).collect();
         self.waiting.extend(children.iter().map(|&child| (child, None)));
@@ -218,7 +249,7 @@ impl BlockTree {
         let new = self.lineage(deep).take_while(|&(id, node)| id != self.root && !node.was_deep);
         let new: Vec<_> = new.map(|(id, _)| id).collect();
         for &id in &new {
-            Arc::make_mut(&mut self.nodes).entry(id).and_modify(|node| node.was_deep = true);
+            _ = self.nodes.entry(id).and_modify(|node| Arc::make_mut(node).was_deep = true);
         }
         new
     }
@@ -226,8 +257,8 @@ impl BlockTree {
     /// Replaces the best chain's top `leave` blocks with `enter`.
     pub(crate) fn reroute(&mut self, leave: usize, enter: &[BlockId]) {
         let kept = self.best.len().saturating_sub(leave);
-        Arc::make_mut(&mut self.best).truncate(kept);
-        Arc::make_mut(&mut self.best).extend(enter.iter().map(|id| id.hash));
+        self.best.truncate(kept);
+        self.best.extend(enter.iter().map(|id| id.hash));
     }
 
     /// Removes a block off the best chain and all its descendants, and returns them.
@@ -251,15 +282,17 @@ impl BlockTree {
             !self.best.is_empty(),
             "only a block of the best chain above the root can become the root"
         );
-        let Some(hash) = Arc::make_mut(&mut self.best).pop_front() else { return Vec::new() };
+        let Some(hash) = self.best.pop_front() else { return Vec::new() };
         self.remove(self.root);
         self.root = BlockId { height: self.root.height.next(), hash };
+        self.accepted.remove(&(self.root_header().basalt_height, self.root));
         let rivals = self.level(self.root.height).map(|(id, _)| id).filter(|&id| id != self.root);
         rivals.collect::<Vec<_>>().into_iter().flat_map(|id| self.cut(id)).collect()
     }
 
     fn remove(&mut self, id: BlockId) {
-        if let Some(node) = Arc::make_mut(&mut self.nodes).remove(&id) {
+        if let Some(node) = self.nodes.remove(&id) {
+            self.accepted.remove(&(node.header.basalt_height, id));
             self.by_ticket.remove(&(node.header.ticket(), id));
             self.waiting.remove(&id);
         }

@@ -7,7 +7,7 @@ use store::StoreError;
 use super::{Replica, Snapshot, word};
 use crate::context::Context;
 use crate::sync::{self, LocalStatus};
-use crate::timeouts::{QUICK_TICK, TICK, WRITE_INTERVAL};
+use crate::timeouts::{QUICK_TICK, TICK, TIDY_INTERVAL, WRITE_INTERVAL};
 use crate::{Action, Report, SyncState};
 
 impl Replica {
@@ -58,12 +58,7 @@ impl Replica {
 
     fn step(&mut self, now: Now) {
         let is_tick = now.steady >= self.tick_at;
-        let has_new_tip = self.cx.chain.tip() != self.last_step.tip;
-        if is_tick || has_new_tip || self.cx.chain.can_retry(now, self.cx.custody.peg()) {
-            self.cx.update_best_chain(&self.relay.polkas.preferred, self.relay.settlements.block(), now);
-            self.presence.update_role(&mut self.cx, now);
-            crate::readiness::step(&mut self.cx, &self.presence, now);
-        }
+        self.follow_the_tip(is_tick, now);
         self.cx.custody.check_credits(&self.cx.chain);
         sync::match_claims(&mut self.cx);
         let has_other_signers = self.presence.update_live(&self.cx, now);
@@ -132,6 +127,18 @@ impl Replica {
         }
         if self.is_unsettled(now) {
             self.tick_soon(now);
+        }
+    }
+
+    fn follow_the_tip(&mut self, is_tick: bool, now: Now) {
+        let has_new_tip = self.cx.chain.tip() != self.last_step.tip;
+        if is_tick || has_new_tip || self.cx.chain.can_retry(now, self.cx.custody.peg()) {
+            self.cx.update_best_chain(&self.relay.polkas.preferred, self.relay.settlements.block(), now);
+            self.presence.update_role(&mut self.cx, now);
+            crate::readiness::step(&mut self.cx, &self.presence, now);
+        }
+        if now.steady >= self.tidy_at && self.cx.chain.tidy() {
+            self.tidy_at = now.steady + TIDY_INTERVAL;
         }
     }
 
