@@ -20,11 +20,39 @@ pub(super) struct Run {
     page: Arc<Page>,
     /// The newest write of each key, in the order of the keys.
     sorted: OnceLock<Vec<usize>>,
+    filter: OnceLock<Filter>,
+}
+
+/// A Bloom filter of a run's keys, with all of a key's bits in one word. A step that writes 100,000 rows to a table and reads
+/// as many would otherwise search dozens of runs for each.
+struct Filter(Vec<u64>);
+
+impl Filter {
+    const KEYS_PER_WORD: usize = 4;
+
+    fn of(page: &Page) -> Self {
+        let mut filter = Self(vec![0; page.len() / Self::KEYS_PER_WORD + 1]);
+        for index in 0..page.len() {
+            let (word, bits) = filter.place_of(crc32fast::hash(page.key(index)));
+            filter.0[word] |= bits;
+        }
+        filter
+    }
+
+    fn may_have(&self, hash: u32) -> bool {
+        let (word, bits) = self.place_of(hash);
+        self.0[word] & bits == bits
+    }
+
+    fn place_of(&self, hash: u32) -> (usize, u64) {
+        let bits = [0, 6, 12].into_iter().fold(0, |bits, shift| bits | 1 << ((hash >> shift) % 64));
+        (((u64::from(hash) * self.0.len() as u64) >> 32) as usize, bits)
+    }
 }
 
 impl From<Page> for Run {
     fn from(page: Page) -> Self {
-        Self { page: page.into(), sorted: OnceLock::new() }
+        Self { page: page.into(), sorted: OnceLock::new(), filter: OnceLock::new() }
     }
 }
 
@@ -38,7 +66,13 @@ impl Run {
         })
     }
 
-    fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+    /// `hash` is the key's.
+    fn get(&self, key: &[u8], hash: u32) -> Option<Option<&[u8]>> {
+        // A short run is soon joined to the next, and its filter would be built again and again.
+        let is_long = self.page.size() >= RUN_BYTES / 2;
+        if is_long && !self.filter.get_or_init(|| Filter::of(&self.page)).may_have(hash) {
+            return None;
+        }
         let place = self.sorted().binary_search_by(|&index| compare(self.page.key(index), key)).ok()?;
         Some(self.page.entry(self.sorted()[place]).1)
     }
@@ -90,7 +124,8 @@ impl Writes {
 
     /// The newest value or removal under `key`, if there is either.
     pub(super) fn get(&self, table: &str, key: &[u8]) -> Option<Option<Vec<u8>>> {
-        self.runs(table).iter().rev().find_map(|run| run.get(key)).map(|value| value.map(Vec::from))
+        let hash = crc32fast::hash(key);
+        self.runs(table).iter().rev().find_map(|run| run.get(key, hash)).map(|value| value.map(Vec::from))
     }
 
     pub(super) fn walks<'a>(
