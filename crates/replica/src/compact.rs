@@ -65,6 +65,15 @@ fn leave_out(mut rest: Block, is_left_out: impl Fn(u16, &Request) -> bool) -> Co
     CompactBlock { rest, tags }
 }
 
+/// The waiting requests that `compact` may have left out, and then those that are `held` for it.
+pub(crate) fn known<'a>(
+    compact: &'a CompactBlock,
+    chain: &'a Chain,
+    held: &'a [Request],
+) -> impl Iterator<Item = &'a Request> {
+    compact.tags.iter().flatten().filter_map(|tag| tag.find(chain)).chain(held)
+}
+
 /// The places of the requests that a node needs whole, if it has the `known` ones. `None` if it should ask for the whole block, because it
 /// has too few of them, or because it seems to have them all and so must have mistaken one for another.
 pub(crate) fn places_to_fill<'a>(

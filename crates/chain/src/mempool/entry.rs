@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use primitives::{Height, Key, Sats};
+use primitives::{Height, Key, RequestId, Sats};
 
 use crate::types::{Action, CheckedRequest, Claim, Place, Request};
 
@@ -91,6 +91,10 @@ impl Entry {
         #[cfg(feature = "testing")]
         crate::testing::note_look();
         self.checked.request()
+    }
+
+    pub(super) fn tag(&self) -> (u64, RequestId) {
+        (self.request().tag(), self.checked.id())
     }
 }
 

@@ -2,47 +2,51 @@
 
 use std::collections::BTreeSet;
 
-use primitives::{Height, Key, Sats};
+use primitives::{Height, Key, RequestId, Sats};
 
 use super::entry::Entry;
 use crate::rules::{Admission, amendment, device_change, spenders, turnout};
-use crate::types::{Action, Claim, Place, Request, RequestError};
+use crate::types::{Action, Request, RequestError};
 
 /// What can rule a request out, apart from a block that records its place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
     /// The tip reaches its last height.
     Height(Height),
-    /// Its account revokes this spender.
-    Revocation(Key, Key),
+    /// Its account revokes a spender. These are a few bytes of both keys, since a false alarm costs only a look.
+    Revocation(u64),
     /// Addresses become dearer.
     Purchase,
     /// Any block. It is a vote or an approval, and each signer can have only one waiting.
     Block,
 }
 
-const LEAST_PLACE: Place = (Key([0; 32]), Claim::Nonce(0));
+impl Cause {
+    fn revocation(account: Key, spender: Key) -> Self {
+        Self::Revocation(u64::from_le_bytes(std::array::from_fn(|it| account.0[it] ^ spender.0[it])))
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Perishable {
-    by_cause: BTreeSet<(Cause, Place)>,
+    by_cause: BTreeSet<(Cause, RequestId)>,
     /// What has happened since the last [`take_suspects`](Self::take_suspects).
     due: BTreeSet<Cause>,
 }
 
 impl Perishable {
     pub(super) fn insert(&mut self, entry: &Entry) {
-        self.by_cause.extend(causes_of(entry.request()).map(|cause| (cause, entry.place)));
+        self.by_cause.extend(causes_of(entry.request()).map(|cause| (cause, entry.checked.id())));
     }
 
     pub(super) fn remove(&mut self, entry: &Entry) {
-        causes_of(entry.request()).for_each(|cause| _ = self.by_cause.remove(&(cause, entry.place)));
+        causes_of(entry.request()).for_each(|cause| _ = self.by_cause.remove(&(cause, entry.checked.id())));
     }
 
     /// Notes a request of a block that has joined the best chain.
     pub(super) fn recorded(&mut self, request: &Request) {
         match request.action {
-            Action::Revoke { spender } => _ = self.due.insert(Cause::Revocation(request.account, spender)),
+            Action::Revoke { spender } => _ = self.due.insert(Cause::revocation(request.account, spender)),
             Action::Watch { .. } => self.doubt_watches(),
             _ => {}
         }
@@ -57,12 +61,13 @@ impl Perishable {
         self.due.insert(Cause::Purchase);
     }
 
-    /// The places of all the requests that may have become [stale](is_stale) on the way to the height `tip`.
-    pub(super) fn take_suspects(&mut self, tip: Height) -> BTreeSet<Place> {
+    /// All the requests that may have become [stale](is_stale) on the way to the height `tip`.
+    pub(super) fn take_suspects(&mut self, tip: Height) -> BTreeSet<RequestId> {
         let due = std::mem::take(&mut self.due).into_iter().chain([Cause::Block]);
         let ended = self.by_cause.iter().take_while(|(cause, _)| *cause <= Cause::Height(tip));
-        let under = |cause| self.by_cause.range((cause, LEAST_PLACE)..).take_while(move |it| it.0 == cause);
-        ended.chain(due.flat_map(under)).map(|&(_, place)| place).collect()
+        let under =
+            |cause| self.by_cause.range((cause, RequestId([0; 32]))..).take_while(move |it| it.0 == cause);
+        ended.chain(due.flat_map(under)).map(|&(_, id)| id).collect()
     }
 
     /// Whether both have the same requests under the same causes.
@@ -79,7 +84,7 @@ fn causes_of(request: &Request) -> impl Iterator<Item = Cause> + use<> {
         Action::Watch { .. } => [Some(Cause::Purchase), None],
         _ => [
             request.last_height().map(Cause::Height),
-            request.depends_on().map(|spender| Cause::Revocation(request.account, spender)),
+            request.depends_on().map(|spender| Cause::revocation(request.account, spender)),
         ],
     };
     causes.into_iter().flatten()

@@ -25,9 +25,9 @@ impl Mempool {
             self.perishable.doubt_watches();
         }
         let suspects = self.perishable.take_suspects(tip.height.minus(1));
-        let stale =
-            suspects.iter().filter_map(|it| self.entries.get(it)).filter(|it| is_stale(it.request(), tip));
-        for Entry { place, checked, displaced, .. } in Vec::from_iter(stale.cloned()) {
+        let mut stale = self.entries_of(suspects);
+        stale.retain(|it| is_stale(it.request(), tip));
+        for Entry { place, checked, displaced, .. } in Vec::from_iter(stale.into_iter().cloned()) {
             match self.signatures.best(&checked, tip) {
                 Some(next) if next.request().last_height().is_some() => self.swap_signature(next, tip),
                 _ => self.remove(place),
@@ -68,9 +68,8 @@ impl Mempool {
     /// Forgets the signatures that are of no more use, and lets another key's stand in for one that cannot pay.
     pub(crate) fn tidy_signatures(&mut self, tip: Admission<'_>) {
         self.signatures.prune(tip.height.minus(1), |id| self.places.contains_key(&id));
-        let waiting = self.signatures.requests().filter_map(|id| self.entries.get(self.places.get(&id)?));
-        let mut named = Vec::from_iter(waiting.filter(|it| it.request().nonce().is_none()));
-        named.sort_by_key(|it| it.place);
+        let mut named = self.entries_of(self.signatures.requests());
+        named.retain(|it| it.request().nonce().is_none());
         let stand_in = |it: &Entry| self.signatures.stand_in(&it.checked, tip);
         for signature in Vec::from_iter(named.into_iter().filter_map(stand_in)) {
             self.candidates = None;
@@ -109,7 +108,9 @@ impl Mempool {
             assert!(!is_stale(entry.request(), tip), "a stale request waits: {:?}", entry.request());
             totals.insert(entry);
             perishable.insert(entry);
+            assert!(self.by_tag.get(&entry.tag()) == Some(&entry.checked), "a request has no tag");
         }
+        assert_eq!(self.by_tag.len(), self.len());
         assert!(totals == self.totals, "the totals are not those of the requests");
         assert!(perishable.files_the_same_as(&self.perishable), "a request is filed under the wrong cause");
     }

@@ -223,6 +223,11 @@ impl Request {
         }
     }
 
+    /// The first bytes of its signature. Unlike its id, they change when it is signed again with a higher fee.
+    pub fn tag(&self) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|index| self.signature.0[index]))
+    }
+
     /// The key that has signed it.
     pub fn signer(&self) -> Key {
         self.spender.unwrap_or(self.account)

@@ -66,9 +66,9 @@ impl BlockRelay {
             return Ok(());
         }
         let held = load(cx, from, id, now).map(|block| block.body.requests).unwrap_or_default();
-        let scan = (compact.tags.len() + held.len() + cx.chain.pending_count()) / SCANNED_PER_UNIT;
+        let scan = (compact.tags.len() + held.len()) / SCANNED_PER_UNIT;
         cx.peers.charge(from, scan, now);
-        match compact::rebuild(&compact, cx.chain.pending().chain(&held)) {
+        match compact::rebuild(&compact, compact::known(&compact, &cx.chain, &held)) {
             Some(block) => {
                 if self.take_in(cx, route, &block, now)?.1 {
                     cx.spread_compact(ahead_of_gossip(cx, presence, from), compact, now);
@@ -79,7 +79,7 @@ impl BlockRelay {
             None if is_filled => cx.outbox.send([from], &Direct::WantBlock(id)),
             None => {
                 cx.peers.charge(from, scan, now);
-                let places = compact::places_to_fill(&compact, cx.chain.pending().chain(&held));
+                let places = compact::places_to_fill(&compact, compact::known(&compact, &cx.chain, &held));
                 let want =
                     places.map_or(Direct::WantBlock(id), |places| Direct::WantFilled { block: id, places });
                 cx.outbox.send([from], &want);

@@ -46,6 +46,22 @@ fn a_node_that_has_the_old_requests_rebuilds_the_block_and_passes_it_on_once() {
     assert_eq!(node.gossip(Gossip::Block(block)), IGNORE);
 }
 
+#[test]
+fn rebuilding_a_block_looks_at_no_other_waiting_request() {
+    let (_, block, compact) = mine();
+    let looks_with = |others: u64| {
+        let mut node = holding(&block.body.requests);
+        (0..others)
+            .for_each(|it| _ = node.replica.submit(node.network.withdrawal(1, it, Sats(1_000))).unwrap());
+        let event = Event::Direct { from: PEER, bytes: Direct::CompactBlock(compact.clone()).encode() };
+        let looks = chain::testing::looks_of(|| node.replica.handle(event, node.now));
+        assert_eq!(node.replica.chain().tip(), block.id());
+        looks
+    };
+
+    assert_eq!(looks_with(100), looks_with(0));
+}
+
 /// The first thing that `node` says to a message.
 fn answer(node: &mut Harness, message: &Direct) -> Direct {
     sent(&node.direct(PEER, message)).remove(0).1

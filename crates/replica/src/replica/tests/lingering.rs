@@ -62,3 +62,14 @@ fn a_peer_gets_one_answer_for_each_offer_and_none_without() {
     (0..2).for_each(|_| _ = exchange(&mut ours, &mut holding(1)));
     assert_eq!([(); 2].map(|()| about_requests(&ours.direct(PEER, &want)).len()), [1, 0]);
 }
+
+#[test]
+fn an_offer_costs_neither_node_more_in_a_large_mempool() {
+    let looks_with = |count| {
+        let (mut ours, mut theirs) = (holding(count), holding(count));
+        exchange(&mut ours, &mut theirs);
+        chain::testing::looks_of(|| assert_eq!(exchange(&mut ours, &mut theirs), (1, 0)))
+    };
+
+    assert_eq!(looks_with(2 * MAX_TAGS), looks_with(MAX_TAGS));
+}
