@@ -33,7 +33,7 @@ impl Chain {
             if BACKED.get(store, &key).is_none() {
                 self.kept.arrivals.insert(key, self.kept.overflows);
             }
-            self.put_kept(request);
+            self.put_kept(key, request, KEPT.get(store, &key));
             BACKED.put(store, &key, &Backing { account, nonce, credited, until_credit });
         }
         self.trim_shared_room();

@@ -54,23 +54,26 @@ impl Chain {
         for request in block.body.requests.into_iter().map(Request::into_signed).filter(is_kept) {
             let key = key_of(&request);
             let used = self.kept.used.entry(block.header.ticket()).or_default();
-            if KEPT.get(&*self.store, &key).is_none() || BACKED.get(&*self.store, &key).is_some() {
+            let held = KEPT.get(&*self.store, &key);
+            let is_shared = held.is_some() && BACKED.get(&*self.store, &key).is_some();
+            if held.is_none() || is_shared {
                 if *used >= room {
                     left_over.push(request);
                     continue;
                 }
                 *used += 1;
+            }
+            if is_shared {
                 self.leave_shared_room(key);
             }
-            self.put_kept(&request);
+            self.put_kept(key, &request, held);
         }
         left_over
     }
 
     /// Only its owner can sign a second request for a place. The one that lasts longer is kept, or else the better offer.
-    pub(super) fn put_kept(&self, request: &Request) {
-        let key = key_of(request);
-        if KEPT.get(&*self.store, &key).is_none_or(|held| request.outlasts(&held)) {
+    pub(super) fn put_kept(&self, key: KeptKey, request: &Request, held: Option<Request>) {
+        if held.is_none_or(|held| request.outlasts(&held)) {
             KEPT.put(&*self.store, &key, request);
         }
     }

@@ -22,7 +22,7 @@ pub enum ReferenceUse {
 
 /// The references at the last block that was asked about off the best chain, so that a long rival branch costs one read a block.
 pub(super) struct SideReferences {
-    block: BlockId,
+    pub(super) block: BlockId,
     /// The last block that its branch then shared with the best chain.
     fork: BlockId,
     used: UsedReferences,
