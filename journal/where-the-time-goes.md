@@ -141,3 +141,9 @@ The recycle took 5 blocks where space allowed 3.
 In the three slowest rounds the seal came within 360 ms, and the payout was proposed 0.9 to 2.6 s after it. In the slowest, over 2,940 withdrawals were unpaid, so we take it that the pending payout was full. We did not trace the other two.
 
 The oracle held every promise over 15,657 withdrawals, with no probe running. **The checker failed one of its 32 lines,** because Basalt's block 0 is larger than Bitcoin allows. The lab writes that block to hold the vault's 24,000 opening UTXOs, so it says nothing about the nodes.
+
+## The question after release 0.4.0
+
+Each step from a block to its payout took 6 to 25 ms where a message takes one, and one machine cannot say why, because there the signers wait for each other's cores.
+With each signer on a machine of its own again, and with the clocks kept in step this time: which part of each step is the network, which is work that stands before a send, and which is a queue?
+And how much of it do the changes below take away? The same 36 machines are the fewest that answer it.
