@@ -125,6 +125,12 @@ impl Rules {
         self.includes(Self::THIRD)
     }
 
+    /// Whether every device signs a replacement whose rate rises only because it adds few payments to many. Those of release 0.4.0 refuse
+    /// it as wasteful once the rate is a little over the bid.
+    pub fn lets_payouts_grow_at_once(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether, in a network that was founded under them, every build spends a member's founding mark before that member attests.
     pub fn trusts_members_marks(self) -> bool {
         self.includes(Self::THIRD)

@@ -37,6 +37,8 @@ pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend:
     let ahead = ahead.scaled(33, 32).min(replaceable).max(ahead);
     let bid = bid::payout_rate(mempool).scaled(33, 32).max(ahead).fee_for(size);
     let ceiling = bid::ceiling(view, mempool, relies_on, size).scaled(65, 64).min(replaceable);
+    let to_grow = mempool.pending.map(|it| bid::to_grow(view, mempool, it, relies_on, size));
+    let to_grow = to_grow.unwrap_or_default() + ROUNDING.fee_for(size);
     let mempool = &MempoolView { market: highest.into(), lowest_urgent: highest, ..*mempool };
     let is_rescue = plan::is_underpaid(mempool);
     let Some(pending) = mempool.pending.filter(|it| is_rescue || does_more(view, mempool, spend, it)) else {
@@ -60,7 +62,7 @@ pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend:
     let mut most = plan::highest_offer(mempool, size, plan::allowance(view, mempool, task, size, is_rescue));
     if can_wait {
         let unavoidable = if is_rescue { to_replace } else { (pending.chunk_rate + ROUNDING).fee_for(size) };
-        most = most.min(ceiling.fee_for(size).max(unavoidable));
+        most = most.min(ceiling.fee_for(size).max(unavoidable).max(to_grow));
     }
     (to_replace + unseen).min(most).max(bid)
 }

@@ -200,6 +200,47 @@ fn what_recipients_spend_from_small_payouts_does_not_raise_the_rate_of_the_large
     }
 }
 
+/// Saves a few withdrawals at a time beside a large pending payout. Returns how many of the 12 seals a payout followed, and the last one's
+/// percent of the market.
+fn trickle_into_a_large_payout(mut bench: Bench, has_eager_recipients: bool) -> (usize, u64) {
+    bench.set_market(5);
+    bench.save(&[60_000]);
+    bench.mine(BURIED_DEPTH + 1);
+    request(&mut bench, 2_000);
+    bench.save(&[]);
+    let is_followed = |_: &u8| {
+        let before = pending(&bench).unwrap();
+        if has_eager_recipients {
+            spend_from(&mut bench, &before, 120, Rate::from_sat_per_vb(5));
+        }
+        bench.run(Millis(600));
+        request(&mut bench, 3);
+        bench.save(&[]);
+        pending(&bench).unwrap().txid != before.txid
+    };
+    let followed = (0..12).filter(is_followed).count();
+    (followed, percent_of_market(&bench))
+}
+
+#[test]
+fn a_few_withdrawals_do_not_wait_for_more_before_they_join_a_large_payout() {
+    let bench = Bench::newest(&[100 * COIN; 5], 10 * COIN, Params::default());
+    let (followed, percent) = trickle_into_a_large_payout(bench, false);
+    assert_eq!(followed, 12);
+    // The bid is 105%, and each replacement adds less than 0.1 sat/vB.
+    assert!(percent <= 105 + 12 * 2, "{percent}%");
+}
+
+#[test]
+fn they_do_wait_if_children_must_be_evicted_or_devices_of_an_older_release_would_refuse() {
+    let (coins, reserve) = ([100 * COIN; 5], 10 * COIN);
+    let benches = [Bench::newest, Bench::with].map(|found| found(&coins, reserve, Params::default()));
+    for (bench, has_eager_recipients) in benches.into_iter().zip([true, false]) {
+        let (followed, percent) = trickle_into_a_large_payout(bench, has_eager_recipients);
+        assert!(followed < 12 && percent <= 120, "{followed} payouts, {percent}%");
+    }
+}
+
 #[test]
 fn a_payout_that_the_market_has_only_just_passed_is_not_raised_fourfold_although_estimates_are_low() {
     let mut bench = vault(100);
