@@ -93,3 +93,23 @@ Halving the total takes about half as many messages, and so other protocols, whi
 | Gossip announces seals and blocks, and a peer fetches one copy. | 60 s | It adds a round trip to each hop, and sends as many packets unless announcements are gathered. |
 | Thin link-time optimization | 60 s | [It doubles each release build.](serving-fourth-round.md#the-hard-hours-cpu-time) |
 | Checking a seal's signatures as a batch | 25 s | libsecp256k1 has no such function, and nothing could cheaply check ours. |
+
+## Runs of one seed differ in length
+
+After release 0.4.0 the hard hour seemed to have become longer and dearer. These are `--epoch-blocks 300 --seed 9812`, in turn on a quiet machine of 32 cores.
+
+| | 8185d515 | With [one bidder](one-bidder.md) and the other fixes of that time |
+|---|---|---|
+| Wall time, s | 269, 269, 270 | 291, 308, 338 |
+| CPU time, s | 1,131, 1,127, 1,138 | 1,186, 1,227, 1,338 |
+| Mean signing wait, ms | 35, 33, 32 | 35, 33, 38 |
+| Paid in the first block, % | 99.18, 99.57, 99.60 | 99.65, 99.41, 99.63 |
+| vB for each swept UTXO | about 118 | about 111 |
+
+We suspected that the new bidder ends the recycle later, and found no sign of that. A run ends just after a Basalt block, and the seed fixes their times. Blocks 39, 40, 42 and 46 come after 246, 268, 285 and 314 s, and starting and auditing take about 23 s more. Those are the four wall times.
+Which block it is follows from Larkspur's lottery, which the seed does not fix, since it hashes the time of genesis. The events follow Larkspur's height, so the last one comes some 10 s sooner or later. The run must then wait for the last deposit's six blocks and for the second recycle. This seed has five blocks within 8 s at that point, and soon afterwards two gaps of 22 and 16 s.
+
+We played each build once more, on seven busy cores. **Both ended at block 47,** with 1,274 and 1,283 s of CPU time, and 117 and 116 vB for each swept UTXO. The second recycle took two blocks in both.
+The first took two blocks and four. In the slower one the machine was at its busiest, and a sweep took 1.4 s to sign against 0.3 s later in the same run. The bids were the same, and no sweep had to be replaced.
+
+So the CPU time follows the length, at about 3 s for each further second. The first six runs kept no logs, so for them this is an inference, and three early ends against none is a run of luck that we cannot rule out as a real difference. Compare CPU times only between runs that ended at the same block.
