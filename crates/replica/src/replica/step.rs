@@ -7,7 +7,7 @@ use store::StoreError;
 use super::{Replica, Snapshot, word};
 use crate::context::Context;
 use crate::sync::{self, LocalStatus};
-use crate::timeouts::{QUICK_TICK, TICK, TIDY_INTERVAL, WRITE_INTERVAL};
+use crate::timeouts::{CATCHING_UP_TIDY_INTERVAL, QUICK_TICK, TICK, TIDY_INTERVAL, WRITE_INTERVAL};
 use crate::{Action, Report, SyncState};
 
 impl Replica {
@@ -138,7 +138,8 @@ impl Replica {
             crate::readiness::step(&mut self.cx, &self.presence, now);
         }
         if now.steady >= self.tidy_at && self.cx.chain.tidy() {
-            self.tidy_at = now.steady + TIDY_INTERVAL;
+            self.tidy_at = now.steady
+                + if self.tracker.is_caught_up() { TIDY_INTERVAL } else { CATCHING_UP_TIDY_INTERVAL };
         }
     }
 
