@@ -26,7 +26,7 @@ pub(crate) struct UsedReferences {
     store: SharedStore,
     /// The runs to search.
     runs: Range<u64>,
-    /// The best chain's entries that are in no run, each with the height of its first block. A start puts 0 for a sealed one.
+    /// The best chain's entries that are in no run, each with the height of its first block. A sealed one may have 0.
     recent: OrdMap<Numbers, Height>,
     /// The height up to which the blocks are the best chain's. It is never below the sealed block.
     shared: Height,
@@ -106,8 +106,7 @@ impl BestReferences {
                 store.write_out().ok()?;
             }
         }
-        let recent =
-            reference_list::tail(&*store).into_iter().map(|it| (numbers(it), Height::ZERO)).collect();
+        let recent = sealed_tail(&*store);
         let (runs, shared, own) = (0..end.runs(), Height::MAX, OrdSet::new());
         let used = UsedReferences { store: store.clone(), runs, recent, shared, own };
         let mut best = Self { used, end, unsealed: OrdMap::new() };
@@ -132,7 +131,7 @@ impl BestReferences {
     }
 
     pub(crate) fn connect(&mut self, height: Height, entries: Vec<RunEntry>) {
-        entries.iter().for_each(|&entry| _ = self.used.recent.entry(numbers(entry)).or_insert(height));
+        add_recent(&mut self.used.recent, height, &entries);
         self.unsealed.insert(height, entries.into());
     }
 
@@ -144,12 +143,31 @@ impl BestReferences {
         }
     }
 
-    /// Adds the block above the sealed one to the list.
-    pub(crate) fn seal_next(&mut self, params: &Params) {
+    /// Adds the block above the sealed one to the list. Returns the entries that have moved into runs, to be [forgotten](Self::forget).
+    pub(crate) fn seal_next(&mut self, params: &Params) -> Vec<RunEntry> {
         let entries = self.unsealed.remove(&self.end.height.next()).unwrap_or_default();
-        for entry in self.end.advance(&*self.used.store, params, &entries) {
-            self.used.recent.remove(&numbers(entry));
-        }
-        self.used.runs.end = self.end.runs();
+        self.end.advance(&*self.used.store, params, &entries)
     }
+
+    /// Looks for the `moved` entries in the runs from now on. One seal can move a month's, so it handles those or the rest, whichever are fewer.
+    pub(crate) fn forget(&mut self, moved: &[RunEntry]) {
+        self.used.runs.end = self.end.runs();
+        if 2 * moved.len() <= self.used.recent.len() {
+            moved.iter().for_each(|&entry| _ = self.used.recent.remove(&numbers(entry)));
+        } else {
+            self.used.recent = sealed_tail(&*self.used.store);
+            for (&height, entries) in &self.unsealed {
+                add_recent(&mut self.used.recent, height, entries);
+            }
+        }
+    }
+}
+
+/// The list's entries that fill no run yet.
+fn sealed_tail(store: &dyn Store) -> OrdMap<Numbers, Height> {
+    reference_list::tail(store).into_iter().map(|it| (numbers(it), Height::ZERO)).collect()
+}
+
+fn add_recent(recent: &mut OrdMap<Numbers, Height>, height: Height, entries: &[RunEntry]) {
+    entries.iter().for_each(|&entry| _ = recent.entry(numbers(entry)).or_insert(height));
 }

@@ -100,6 +100,37 @@ fn a_reference_that_enters_a_run_after_a_block_was_prechecked_still_refuses_it()
 }
 
 #[test]
+fn a_seal_that_fills_a_run_leaves_each_reference_as_used_and_as_final_as_its_block() {
+    let net = network(chain::CHAIN_VERSION);
+    let cancel = |reference: &str| sign(&net, NAMED, reference, Action::Cancel);
+    for full_blocks in [0, RUN_ENTRIES / 1_000 + 1] {
+        let mut chain = net.open(joined(&strangers(RUN_ENTRIES - 1)));
+        let add = |chain: &mut Chain, requests| {
+            let block = net.block(&chain.tip_header(), 0, body(requests));
+            net.feed(chain, [&block]);
+            block.header
+        };
+        let sealed = add(&mut chain, vec![cancel("in-the-run"), cancel("in-the-tail")]);
+        add(&mut chain, vec![cancel("unsealed")]);
+        for block in 0..full_blocks {
+            add(&mut chain, (0..1_000).map(|it| cancel(&format!("{block}-{it}"))).collect());
+        }
+        let refusals = |chain: &Chain| {
+            let payments =
+                ["in-the-run", "in-the-tail", "unsealed"].map(|it| sign(&net, NAMED, it, withdraw(9_000)));
+            payments.map(|it| chain.repeats_reference(&it))
+        };
+        let (used, contested) = (Some(RequestError::ReferenceUsed), Some(RequestError::ReferenceContested));
+
+        chain.add_seal(net.seal(&chain, sealed.id())).unwrap();
+
+        assert_eq!(refusals(&chain), [used, used, contested]);
+        chain.forget_unsealed();
+        assert_eq!(refusals(&chain), [used, used, None]);
+    }
+}
+
+#[test]
 fn before_version_3_a_key_that_only_begins_like_a_used_one_is_new() {
     let net = network(chain::OLDEST_CHAIN_VERSION);
     let rent = sign(&net, NAMED, "rent", withdraw(9_000));
