@@ -93,8 +93,8 @@ pub struct Submitted {
     pub id: RequestId,
     /// Who signed it.
     pub account: Key,
-    /// Larkspur's height when it was signed, if that is known.
-    pub submitted_at: Option<Height>,
+    /// Larkspur's height and the time when it was signed, if those are known.
+    pub submitted_at: Option<(Height, Millis)>,
     /// The reason that it was refused, if it was.
     pub refused: Option<String>,
     /// Each place at which some node said it was saved. There should be one.

@@ -151,6 +151,10 @@ fn print_waits(figures: &Figures) {
         line(&format!("held_by_{}", late.cause), Some(late.withdrawals));
         line(&format!("mean_blocks_lost_to_{}", late.cause), Some(format!("{:.3}", late.mean_blocks)));
     }
+    let whole = figures.wait_from_submission_blocks;
+    line("max_wait_from_submission_blocks", whole.map(|wait| wait.max));
+    line("mean_wait_from_submission_blocks", whole.map(|wait| format!("{:.3}", wait.mean)));
+    line("p99_wait_from_submission_blocks", whole.map(|wait| wait.p99));
     line("reachable_wait_blocks_mean", figures.reachable_wait_blocks.map(|wait| format!("{:.3}", wait.mean)));
     line("reachable_wait_blocks_p99", figures.reachable_wait_blocks.map(|wait| wait.p99));
     line("ideal_wait_blocks_mean", ideal_wait_blocks.map(|wait| format!("{:.3}", wait.mean)));

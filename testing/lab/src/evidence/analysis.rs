@@ -17,6 +17,8 @@ pub struct WithdrawalOutcome {
     pub output: TxOut,
     /// Larkspur's height when its client signed it.
     pub submitted: Option<Height>,
+    /// Basalt's height then.
+    pub submitted_basalt_height: Option<BasaltHeight>,
     /// What its account paid on top, once it is recorded.
     pub fee: Option<Sats>,
     /// Its place in the final chain's order, and the block that records it.
@@ -37,7 +39,12 @@ impl WithdrawalOutcome {
         Some(self.mined?.0.saturating_sub(self.depth12?.1.0).max(1).into())
     }
 
-    /// What that wait would have been with the ideal payer.
+    /// The same from submission, which includes any time that the price or full blocks kept it waiting.
+    pub fn whole_wait_blocks(&self) -> Option<i64> {
+        Some(self.mined?.0.saturating_sub(self.submitted_basalt_height?.0).max(1).into())
+    }
+
+    /// What the wait from depth 12 would have been with the ideal payer.
     pub fn ideal_wait_blocks(&self) -> Option<i64> {
         Some(self.comparison.as_ref()?.ideal.0.saturating_sub(self.depth12?.1.0).into())
     }
@@ -86,10 +93,12 @@ impl Analysis {
         records.market = timeline.market.map(|rate| FeeRate::from_sat_per_kvb(rate.fee(1_000).to_sat()));
         let outcome = |&Withdrawal { event, ref output, fee, recorded, mined, .. }: &Withdrawal| {
             let depth12 = recorded.and_then(|(_, height)| records.depth12.get(&height));
+            let submitted = records.submitted.get(&event).and_then(|request| request.submitted_at);
             WithdrawalOutcome {
                 event,
                 output: output.clone(),
-                submitted: records.submitted.get(&event).and_then(|request| request.submitted_at),
+                submitted: submitted.map(|(height, _)| height),
+                submitted_basalt_height: submitted.map(|(_, time)| timeline.height_at(time)),
                 fee,
                 recorded,
                 depth12: depth12.map(|&time| (time, timeline.height_at(time))),

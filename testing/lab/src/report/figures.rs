@@ -31,6 +31,8 @@ pub struct Figures {
     pub ideal_wait_blocks: Option<Percentiles>,
     /// The same if it has no room in the empty blocks of a staged reorg, which no real payer has.
     pub reachable_wait_blocks: Option<Percentiles>,
+    /// Submission to mined, in Basalt blocks. Unlike the waits from depth 12, it shows a price that keeps users out.
+    pub wait_from_submission_blocks: Option<Percentiles>,
     /// What held those that waited longer than with the ideal payer.
     pub late: Vec<Lateness>,
     /// The part of their seals that round 0 decided. The newest seal is read four times a second, so a fast run has only a sample.
@@ -162,6 +164,7 @@ impl Figures {
         let recording = |outcomes: &[&WithdrawalOutcome]| {
             Percentiles::of(outcomes.iter().filter_map(|outcome| outcome.recording_wait_blocks()).collect())
         };
+        let spread = |of: fn(&_) -> _| Percentiles::of(measured.iter().copied().filter_map(of).collect());
         let mean_signing_wait_ms = waits.map(|it| it.signing_wait_ms.mean);
         let interval =
             evidence.records.genesis.real_time(evidence.records.genesis.params.basalt_block_seconds);
@@ -182,9 +185,8 @@ impl Figures {
             share_in_first_block: waits.map(|it| it.share_in_first_block),
             wait_blocks: waits.map(|it| it.wait_blocks),
             ideal_wait_blocks: waits.map(|it| it.ideal_wait_blocks),
-            reachable_wait_blocks: Percentiles::of(
-                measured.iter().filter_map(|it| it.mined.and(it.reachable_wait_blocks())).collect(),
-            ),
+            reachable_wait_blocks: spread(WithdrawalOutcome::reachable_wait_blocks),
+            wait_from_submission_blocks: spread(WithdrawalOutcome::whole_wait_blocks),
             late: Lateness::all(&measured),
             share_of_seals_in_round_0: share_of_seals_in_round_0(evidence, &measured),
             signing_wait_ms: waits.map(|it| it.signing_wait_ms),

@@ -107,7 +107,7 @@ impl Clients {
         let script = &recipient.script();
         let action = Action::Withdraw { script: script.clone(), amount: sats, max_fee: self.max_fee };
         let note = |requests: &mut OpenRequests, id, account: Bech32Key, once| {
-            let submitted_at = Some(*self.network.height.borrow());
+            let submitted_at = Some((*self.network.height.borrow(), crate::time::now()));
             requests.events.insert(id, event);
             requests.asked.insert(
                 event,
