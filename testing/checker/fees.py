@@ -15,9 +15,9 @@ def fees_by_block(run):
     params, accounts, seq = run.genesis["params"], {account for account, _ in run.genesis["accounts"]}, 0
     for block in run.larkspur:
         accounts.update(block["credited"])
-        fees = {}
+        fees, counted = {}, block["paid"] if block.get("mined") is None else block["mined"]
         while seq < len(run.queue) and run.queue[seq].height == block["height"]:
-            fees[run.queue[seq].id] = withdrawal_fee(params, block["price"], seq - block["paid"], run.queue[seq].output.script)
+            fees[run.queue[seq].id] = withdrawal_fee(params, block["price"], seq - counted, run.queue[seq].output.script)
             seq += 1
         for request in block["others"]:
             accounts.add(request["account"])

@@ -5,6 +5,7 @@ import unittest
 from pathlib import Path
 
 from reader import blocks, snapshots
+from reader.mined import MinedCount
 
 GOLDEN = (Path(__file__).parents[1] / "golden/data/snapshot.hex").read_text()
 
@@ -32,6 +33,13 @@ class GoldenBytes(unittest.TestCase):
         self.assertTrue(blocks.Annex(3, [field]).is_under(3))
         for fields in [field, field], [(2, field[1])], [(1, field[1] + b"\0")]:
             self.assertFalse(blocks.Annex(3, fields).is_under(3))
+
+    def test_only_version_4_has_a_mined_count_and_a_block_moves_it_a_step_at_most(self) -> None:
+        field = (blocks.MINED_TAG, (7).to_bytes(8, "little"))
+        self.assertEqual([blocks.Annex(rules, [field]).is_under(rules) for rules in (3, 4)], [False, True])
+        for stated, is_allowed in (None, False), (14_999, False), (15_000, True), (16_129, True), (16_130, False):
+            count = MinedCount(backlog_per_doubling=4_000, max_tx_size=100_000, count=16_000)
+            self.assertEqual(count.follow(stated, 0, 30_000, has_withdrawals=True), is_allowed)
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ from amendments import DailyLimits
 from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, needed, weight_of
 from encoding import key_of, unhex
 from reader.blocks import FIRST_RULES
+from reader.mined import MinedCount
 from reader.op_returns import ForwardMemo, read_forward_entries, read_memo, read_wrapped_memo
 from reader.watches import price_of_addresses
 
@@ -27,6 +28,7 @@ class Ledger:
         self.states = defaultdict(lambda: [(0, 0, 0)], {key: [(0, 0, sats)] for key, sats in self.balance.items()})
         self.credits, self.undone, self.queue, self.requests, self.by_nonce = [], [], [], {}, {}
         self.by_reference = {}
+        self.mined = MinedCount(params.backlog_per_doubling, params.max_tx_size)
         for block in blocks:
             self.apply(block)
 
@@ -40,6 +42,8 @@ class Ledger:
             self.balance[credit.account] += credit.amount - repaid
             credit.block = block
             self.credits.append(credit)
+        stated, has_withdrawals = block.annex and block.annex.mined(), any(each.kind == "withdraw" for each in block.requests)
+        block.may_count_so = self.mined.follow(stated, block.paid, len(self.queue), has_withdrawals=has_withdrawals)
         for request in block.requests:
             self.execute(request, block)
         block.fees_due = self.fees
@@ -66,7 +70,8 @@ class Ledger:
     def fee(self, request, block):
         params = self.params
         if request.kind == "withdraw":
-            doublings, rest = divmod(max(0, len(self.queue) - block.paid - params.free_backlog), params.backlog_per_doubling)
+            backlog = len(self.queue) - (self.mined.count or block.paid)
+            doublings, rest = divmod(max(0, backlog - params.free_backlog), params.backlog_per_doubling)
             rate = (block.price * (params.backlog_per_doubling + rest) // params.backlog_per_doubling) << doublings
             return max(params.transfer_fee, (rate * (17 + len(request.script) // 2) + 999) // 1000)
         if request.kind == "transfer":

@@ -16,6 +16,7 @@ FIRST_RULES = {3: 1, 4: 1, 5: 2, 6: 3, 7: 4}
 # The flags in the byte after a body's orphans.
 HAS_REWIND, HAS_EXTENSION, HAS_ANNEX = 1, 2, 4
 ENROLMENTS_TAG, MAX_ENROLMENTS = 2, 33
+MINED_TAG = 3
 
 
 @dataclass
@@ -132,8 +133,14 @@ class Annex:
         keys = [value[start : start + 32] for start in range(4, len(value), 96)]
         return keys if len(value) == 4 + 96 * count and count <= MAX_ENROLMENTS and keys == sorted(set(keys)) else []
 
+    def mined(self) -> int | None:
+        """The mined count, if it has that field and that is well formed."""
+        value = dict(self.fields).get(MINED_TAG, b"")
+        return int.from_bytes(value, "little") if len(value) == 8 else None
+
     def is_under(self, rules: int) -> bool:
         tags = [FIELD_TAG] * bool(self.snapshot()) + [ENROLMENTS_TAG] * bool(self.enrolled())
+        tags += [MINED_TAG] * (rules >= 4 and self.mined() is not None)
         return self.rules == rules >= 3 and [tag for tag, _ in self.fields] == tags
 
 

@@ -97,7 +97,8 @@ pub struct QuoteQuery {
 pub struct Prices {
     /// The price in the newest buried baton: Basalt's market fee rate, plus a margin while the reserve is low.
     pub base_rate: FeeRate,
-    /// How many recorded withdrawals that baton has not paid. A large backlog raises the rate.
+    /// How many recorded withdrawals count as unpaid. Payouts that are not buried yet come off it only while the queue is long.
+    /// A large backlog raises the rate.
     pub backlog: u64,
     /// What the next withdrawal pays for the size that it adds to a payout.
     pub rate: FeeRate,

@@ -664,6 +664,12 @@ impl Peg for Follower {
         self.posted(height).map(|(price, _)| price)
     }
 
+    fn unburied(&self) -> Vec<(FeeRate, Seq)> {
+        let Some((buried, books)) = self.buried().zip(self.books()) else { return Vec::new() };
+        let heights = buried.plus(1).0..=books.height().0;
+        heights.map_while(|it| PRICES.get(&*self.store, &it.into())).map(|(posted, _)| posted).collect()
+    }
+
     fn holder(&self, height: BasaltHeight) -> Option<Epoch> {
         self.posted(height).map(|(_, holder)| holder)
     }

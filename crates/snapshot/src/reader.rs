@@ -29,6 +29,11 @@ impl<'a> Reader<'a> {
         Self { manifest, shelf, unread: manifest.parts().iter().map(|part| part.name.as_str()).collect() }
     }
 
+    /// Whether it has a part that not every snapshot has.
+    pub fn has(&self, name: &str) -> bool {
+        self.manifest.part(name).is_some()
+    }
+
     /// A part whose chunks the caller will read by itself.
     pub fn unopened(&mut self, name: &str) -> Result<&'a Part, SnapshotError> {
         self.unread.remove(name);

@@ -57,6 +57,7 @@ fn block_without_orphans(node: &mut Mining, parent: &Header, ticket: Ticket) -> 
     let own = Vec::from_iter(node.enrol(rig.target));
     let snapshot = honest.body.annex.as_ref().and_then(|annex| annex.signed_snapshot());
     let annex = Annex::with(node.inside().chain.rules(), snapshot.as_ref(), &own);
+    let annex = annex.map(|it| it.stating(honest.body.mined()));
     let body = Body { orphans: Vec::new(), annex, ..honest.body };
     Some(Block::sign(
         node.inside().chain.network(),

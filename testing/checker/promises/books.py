@@ -8,6 +8,7 @@ from itertools import pairwise
 from evidence import CONNECTOR, FORWARDING_SETS, READING_MS
 from fees import fees_by_block
 from reader.basalt import Outpoint
+from reader.mined import MinedCount
 from reader.op_returns import Commitment
 
 from .costs import dust_period, is_handover
@@ -78,8 +79,12 @@ def nothing_stranded(run):
 
 
 def fees_are_exact(run):
-    total = 0
+    total, recorded, params = 0, 0, run.genesis["params"]
+    mined = MinedCount(params["backlog_per_doubling"], params["max_tx_size"])
     for block, fees in fees_by_block(run):
+        if not mined.follow(block.get("mined"), block["paid"], recorded, has_withdrawals=bool(block["withdrawals"])):
+            yield "wrong mined count", f"block {block['height']} moves it too far, to {block.get('mined')}"
+        recorded += len(block["withdrawals"])
         if block["fees"] != total + sum(fees.values()):
             yield "wrong total of fees", f"block {block['height']} adds {block['fees'] - total} sat, not {sum(fees.values())}"
         total = block["fees"]

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::RequestKind;
-use chain::Tariff;
+use api::{BlockSummary, RequestKind};
+use chain::{Params, Tariff};
 use primitives::{Height, Key, Sats};
 
 use crate::spenders::Spenders;
@@ -22,6 +22,8 @@ pub struct Charges {
     pub accounts_opened: usize,
     /// The blocks whose headers add up the fees differently.
     pub(crate) miscounted: Vec<Height>,
+    /// The blocks that move the mined count too far.
+    pub(crate) overstepping: Vec<Height>,
     /// What is wrong with each request that breaks a rule on spenders.
     pub(crate) unauthorized: Vec<String>,
 }
@@ -32,9 +34,12 @@ impl Charges {
         let (params, mut charges) = (&records.genesis.params, Self::default());
         let mut accounts: BTreeSet<Key> = records.genesis.accounts.iter().map(|&(key, _)| key).collect();
         let (mut queue, mut stated) = ((0_u64..).zip(queue), Sats::ZERO);
-        let mut spenders = Spenders::default();
+        let (mut spenders, mut mined) = (Spenders::default(), 0);
         for block in &records.larkspur {
             let before = charges.fees;
+            if !follow_mined_count(&mut mined, block, params) {
+                charges.overstepping.push(block.height);
+            }
             accounts.extend(block.credited.iter().map(|credit| credit.account));
             for (place, request) in block.requests.iter().enumerate() {
                 accounts.insert(request.account);
@@ -47,7 +52,8 @@ impl Charges {
                         let next =
                             queue.next().and_then(|(seq, &place)| Some((seq, withdrawals.get_mut(place?)?)));
                         let Some((seq, withdrawal)) = next else { continue };
-                        let tariff = Tariff { price: block.price, backlog: seq.saturating_sub(block.paid) };
+                        let backlog = seq.saturating_sub(block.mined.unwrap_or(block.paid));
+                        let tariff = Tariff { price: block.price, backlog };
                         (
                             withdrawal.output.value.into(),
                             *withdrawal
@@ -90,4 +96,16 @@ impl Charges {
         }
         charges
     }
+}
+
+/// Moves the mined count on to `block`, and says whether the rules allow that move. It is 0 while it is the buried baton's.
+fn follow_mined_count(mined: &mut u64, block: &BlockSummary, params: &Params) -> bool {
+    let withdrawals = block.requests.iter().filter(|it| it.kind == RequestKind::Withdraw).count() as u64;
+    let most =
+        (block.paid + 5 * params.max_tx_size.0 / 31).min(block.withdrawals.saturating_sub(withdrawals));
+    let bounded = |count: u64| count.min(most).max(block.paid);
+    let (before, step) = (block.paid.max(*mined), (params.backlog_per_doubling / 4).max(1));
+    let count = block.mined.unwrap_or(if withdrawals > 0 { block.paid } else { bounded(before) });
+    *mined = if count > block.paid { count } else { 0 };
+    (bounded(before.saturating_sub(step))..=bounded(before.saturating_add(step))).contains(&count)
 }

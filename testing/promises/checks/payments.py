@@ -199,6 +199,7 @@ def fees_exact(record):
         yield request.fee <= request.max_fee, f"{request.id} paid {request.fee}, above its limit"
     for block in record.blocks:
         yield block.fees == block.fees_due, f"block {block.height} has collected {block.fees}, and not {block.fees_due}"
+        yield block.may_count_so, f"block {block.height} moves the mined count too far"
 
 
 def wallet_once(record):

@@ -7,6 +7,7 @@ mod draft;
 pub(crate) mod election;
 mod execute;
 pub mod lottery;
+mod mined;
 #[cfg(feature = "testing")]
 pub(crate) mod planted;
 mod precheck;
@@ -22,5 +23,6 @@ pub(crate) use admit::Admission;
 pub(crate) use draft::Draft;
 pub(crate) use execute::{Executor, Parent};
 pub(crate) use lottery::Lottery;
+pub(crate) use mined::MinedCount;
 pub use precheck::{Prechecked, Prechecker};
 pub(crate) use validate::{ValidBlock, WonBlock};

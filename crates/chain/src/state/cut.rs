@@ -111,6 +111,7 @@ impl Cut {
             advances,
             watched,
             spenders,
+            mined,
             unamended: _,
         } = &self.state;
         writer.bytes(accounts::ACCOUNT_ROWS.part, |part| {
@@ -130,6 +131,10 @@ impl Cut {
         writer.rows("advances", advances)?;
         writer.rows("watched", watched)?;
         writer.rows("spenders", spenders)?;
+        // Snapshots under version 3 of the rules must have the bytes that release 0.4.0 gives them.
+        if mined.is_some() {
+            writer.rows("mined", mined)?;
+        }
         writer.rows("first-extended", FIRST_EXTENDED.get(&*self.store, &()))
     }
 

@@ -89,6 +89,9 @@ impl<'a> Loader<'a> {
         self.table("turnouts", &tables::TURNOUTS, |it: &Turnout| it.epoch.0.into())?;
         self.table("elections", &tables::ELECTIONS, |it: &SignerSet| it.epoch().0.into())?;
         self.table("last-credit", &tables::LAST_CREDIT, |_| ())?;
+        if self.reader.has("mined") {
+            self.table("mined", &tables::MINED, |_| ())?;
+        }
         self.table("first-extended", &tables::FIRST_EXTENDED, |_| ())?;
         self.table(super::OFFICES_PART, &OFFICES, Office::epoch)?;
         self.keyed("undone-credits", UNDONE.name())?;

@@ -4,7 +4,7 @@
 //! so that a header and one more digest prove a field to someone who has no use for the block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use primitives::codec;
+use primitives::{Seq, codec};
 use serde::{Deserialize, Serialize};
 use snapshot::Commitment;
 
@@ -23,6 +23,9 @@ const SNAPSHOT: u16 = 1;
 
 /// The tag of a list of [`Enrolment`]s.
 const ENROLMENTS: u16 = 2;
+
+/// The tag of the [mined count](Annex::mined).
+const MINED: u16 = 3;
 
 /// Every block has one if its rules [require it](Rules::requires_annex), and no other block does.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -71,6 +74,14 @@ impl Annex {
         Some(annex)
     }
 
+    /// An annex from [`with`](Self::with), and in it the `mined` count, if there is one and its rules allow that.
+    #[must_use]
+    pub fn stating(mut self: Box<Self>, mined: Option<Seq>) -> Box<Self> {
+        let mined = mined.filter(|_| Rules::of_version(self.version).counts_mined_payouts());
+        self.fields.extend(mined.map(|it| Field { tag: MINED, value: it.0.to_le_bytes().into() }));
+        self
+    }
+
     fn field<T: BorshDeserialize>(&self, tag: u16) -> Option<T> {
         borsh::from_slice(&self.fields.iter().find(|field| field.tag == tag)?.value).ok()
     }
@@ -78,6 +89,11 @@ impl Annex {
     /// The enrolments that it carries. They are good if the block is valid.
     pub fn enrolments(&self) -> Vec<Enrolment> {
         self.field(ENROLMENTS).unwrap_or_default()
+    }
+
+    /// How many withdrawals its producer counts as paid by Basalt, buried or not. Only the [tariff](super::Tariff) may rest on that.
+    pub fn mined(&self) -> Option<Seq> {
+        self.field(MINED)
     }
 
     /// The snapshot that it carries, with its signatures. They are good if the block is valid.

@@ -49,6 +49,9 @@ pub enum InvalidBlock {
     /// Withdrawals would pay another fee than the baton sets.
     #[error("it changes the price without a new Basalt height")]
     WrongPrice,
+    /// One miner could lift the bound on what a stale price costs the reserve, or raise the fees of its block.
+    #[error("it moves the mined count too far")]
+    WrongMinedCount,
     /// The books would owe more or less than the accounts hold.
     #[error("its total of fees is wrong")]
     WrongFees,

@@ -47,7 +47,7 @@ pub struct Params {
     pub opening_price: FeeRate,
     /// What is kept back from a deposit until a payout is mined.
     pub opening_deposit_fee: Sats,
-    /// How many withdrawals may be unpaid, as far as the buried baton shows, before the price rises.
+    /// How many withdrawals may be [unpaid](super::Tariff::backlog) before the price rises.
     pub free_backlog: u64,
     /// How many more double it.
     pub backlog_per_doubling: u64,

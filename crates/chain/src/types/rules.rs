@@ -161,6 +161,11 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
+    /// Whether blocks can state a mined count, which takes the payouts that are not buried yet off the [backlog](super::Tariff::backlog).
+    pub fn counts_mined_payouts(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
     pub fn requires_annex(self) -> bool {
         self.includes(Self::THIRD)

@@ -6,12 +6,13 @@
 //! the difference. To bound that loss, the price doubles with every [`Params::backlog_per_doubling`] unpaid
 //! withdrawals beyond [`Params::free_backlog`].
 //!
-//! The price and the count of payments come from the same baton, so the bound holds however long the price stays
-//! stale. If the market fee rate rises to `k` times the price, at most
-//! `free_backlog + backlog_per_doubling * log2(k)` withdrawals are paid at a loss.
+//! A withdrawal counts as paid once the baton that sets the price has paid it, or a later one as far as that price would have
+//! been enough (see `rules/mined.rs`). So the bound holds however long the price stays stale. If the market fee rate jumps to `k`
+//! times the price, about `free_backlog + backlog_per_doubling * log2(k)` withdrawals are paid at a loss. Miners with most of the
+//! hashrate can add five full payouts to that.
 
 use bitcoin::Script;
-use primitives::{FeeRate, Key, Sats, VBytes};
+use primitives::{FeeRate, Key, Sats, Seq, VBytes};
 
 use super::action::Action;
 use super::block::{Block, Header};
@@ -29,7 +30,7 @@ const SHARE_OF_PAYOUT: VBytes = VBytes(8);
 pub struct Tariff {
     /// The price in the newest buried baton.
     pub price: FeeRate,
-    /// How many withdrawals ahead of this place that baton has not paid.
+    /// How many withdrawals ahead of this place are unpaid, by the [mined count](super::Annex::mined) or else by that baton.
     pub backlog: u64,
 }
 
@@ -38,12 +39,12 @@ impl Tariff {
     pub fn opening(block: &Block) -> Self {
         let header = &block.header;
         let before = header.withdrawals.minus(block.body.withdrawal_count());
-        Self { price: header.price, backlog: before.since(header.paid) }
+        Self { price: header.price, backlog: before.since(block.body.mined().unwrap_or(header.paid)) }
     }
 
-    /// For the first withdrawal after `header`, unless the next block records a newer Basalt height.
-    pub fn after(header: &Header) -> Self {
-        Self { price: header.price, backlog: header.withdrawals.since(header.paid) }
+    /// For the first withdrawal after `header`, while its Basalt height and the `mined` count stay as they are.
+    pub fn after(header: &Header, mined: Option<Seq>) -> Self {
+        Self { price: header.price, backlog: header.withdrawals.since(mined.unwrap_or(header.paid)) }
     }
 
     /// For the next place in the queue.

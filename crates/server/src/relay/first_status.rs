@@ -26,7 +26,7 @@ pub fn first_status(genesis: &Genesis, version: Version) -> Status {
         office: Epoch::ZERO,
         basalt_height: None,
         withdrawals: api::Counts::default(),
-        prices: crate::view::prices_at(params, Tariff::after(&header)),
+        prices: crate::view::prices_at(params, Tariff::after(&header, None)),
         delay: None,
         deposit_delay: None,
         bump: None,

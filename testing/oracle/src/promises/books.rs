@@ -94,6 +94,8 @@ pub fn balanced(audit: &Audit, records: &Records) -> Promise {
     breaches.extend(
         unexplained.map(|it| format!("the credit for {} was undone without a deep reorg", it.deposit)),
     );
+    let overstepping = audit.charges.overstepping.iter();
+    breaches.extend(overstepping.map(|height| format!("block {} moves the mined count too far", height.0)));
     let miscounted = audit.charges.miscounted.iter();
     breaches.extend(miscounted.map(|height| format!("block {} has the wrong total of fees", height.0)));
     breaches.extend(miscounts(audit, records));

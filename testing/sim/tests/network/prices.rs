@@ -1,7 +1,7 @@
 //! Prices are in consensus, so a moving market and reorgs of the commitment must cost no more than time.
 
 use chain::testing::Kept;
-use chain::{Obstacle, Peg, RequestError};
+use chain::{Block, Obstacle, Peg, RequestError};
 use primitives::{Height, Sats};
 use sim::{Cluster, HostId, Topology, Trial};
 
@@ -34,6 +34,24 @@ fn the_price_follows_the_market_up_and_down() {
         trial.work_for(seconds(2)).unwrap();
     }
     trial.finish().unwrap();
+}
+
+#[test]
+fn producers_take_mined_payouts_off_the_backlog_and_reorgs_of_those_undo_no_fee() {
+    let mut trial = Trial::new(Topology { free_backlog: 24, signs_blocks: true, ..Topology::default() }, 0);
+    for depth in [1, 2, 3, 5, 1, 4] {
+        trial.work_for(seconds(5)).unwrap();
+        trial.cluster.reorg_basalt(depth);
+    }
+    trial.finish().unwrap();
+
+    let blocks = Vec::from_iter(chain(&trial.cluster, HostId(0)).blocks_from(Height(1)));
+    let saves_a_fee = |it: &Block| {
+        let backlog = |paid| it.header.withdrawals.since(paid);
+        backlog(it.header.paid) > 24
+            && it.body.mined().is_some_and(|mined| backlog(mined) < backlog(it.header.paid))
+    };
+    assert!(blocks.iter().any(saves_a_fee));
 }
 
 #[test]
