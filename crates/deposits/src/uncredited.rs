@@ -71,7 +71,8 @@ pub(crate) fn credited_in(store: &dyn Store, account: Key, deposit: OutPoint) ->
 
 /// A node can learn of a payment, or read its block again, long after its credit was sealed.
 pub(crate) fn note_if_uncredited(store: &dyn Store, account: Key, deposit: OutPoint) {
-    if credited_in(store, account, deposit).is_none() {
+    // A forward's deposits are listed already, which is far cheaper to find out.
+    if !pending::has(store, account, deposit) && credited_in(store, account, deposit).is_none() {
         pending::add(store, account, deposit);
     }
 }
