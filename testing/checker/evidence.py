@@ -19,7 +19,7 @@ from reader.op_returns import Commitment
 
 CONNECTOR = 330
 # The most that a set has.
-CONNECTORS = 4
+CONNECTORS = 10
 FORWARDING_SETS = 7
 # How long a node may take to read a block of Basalt.
 READING_MS = 2_000
@@ -324,7 +324,7 @@ class Evidence:
     @cached_property
     def first_connectors(self):
         """The connectors that the founders have paid for, if they have."""
-        count = CONNECTORS if self.genesis["version"] >= 6 else 1
+        count = CONNECTORS if self.genesis["version"] >= 7 else 4 if self.genesis["version"] == 6 else 1
         after = (self.first_baton._replace(vout=self.first_baton.vout + 1 + number) for number in range(count))
         return [each for each in after if self.owner(each) and self.coin(each).sats == CONNECTOR]
 

@@ -21,9 +21,16 @@ pub const CONNECTOR: Sats = Sats(330);
 /// How many sets have connectors. When one more gets some, the oldest set's become ordinary coins, which are swept like any dust.
 pub const FORWARDING_SETS: usize = 7;
 
-/// How many connectors a set has under `rules`. A forward that Basalt does not mine holds one, and other deposits then go by the rest.
+/// A forward that Basalt does not mine holds one of so many connectors, and other deposits then go by the rest.
+pub const ORDINARY_CONNECTORS: usize = 4;
+/// A full forward fills its connector's cluster, so a burst needs one connector for each. With two on ordinary connectors and the largest
+/// payout, so many more still fit in a block.
+const CONNECTORS_FOR_BURSTS: usize = 6;
+
+/// How many connectors a set has under `rules`.
 pub fn connectors_of_a_set(rules: Rules) -> usize {
-    if rules.gives_lasting_connectors() { 4 } else { 1 }
+    let ordinary = if rules.gives_lasting_connectors() { ORDINARY_CONNECTORS } else { 1 };
+    ordinary + if rules.gives_connectors_for_bursts() { CONNECTORS_FOR_BURSTS } else { 0 }
 }
 
 /// For how many blocks a set guards its keys after it has stopped forwarding. A deposit that came at the last moment can be reclaimed

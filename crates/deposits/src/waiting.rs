@@ -15,7 +15,10 @@ use super::records::{self, OutputKey, Payment, Records, Source, output_key};
 /// The most that stay in memory after a [review](Waiting::review). The last [`by_priority`] wait on disk, and return in turn.
 ///
 /// Between reviews there can be twice as many, so that they need not be sorted for each one that is added.
-const MAX_LOADED: usize = 4 * MAX_POOLED;
+const MAX_LOADED: usize = 16_384;
+
+/// A review stops loading at so many. That is room for those of the forwards that are not buried yet.
+const MOST_IN_A_REVIEW: usize = MAX_LOADED + (1 + BURIED_DEPTH as usize) * MAX_POOLED;
 
 /// So many return from disk in one step of a review.
 const LOADED_AT_ONCE: usize = 256;
@@ -29,8 +32,17 @@ pub(super) struct Waiting {
     next_to_load: Option<OutputKey>,
     /// The height at which this node first saw that each set of its payments had stopped forwarding. A reorg can undo that.
     stopped: BTreeMap<Epoch, BasaltHeight>,
-    /// How many may still return, from a new block until its review has ended.
-    review: Option<usize>,
+    /// It lasts from a new block until its review has ended.
+    review: Option<Review>,
+}
+
+/// How many payments may still return from disk, and where that began.
+#[derive(Clone, Copy)]
+struct Review {
+    /// Only unspent ones count, since six blocks' forwards can lie between those of a burst.
+    room: usize,
+    began_at: Option<OutputKey>,
+    has_wrapped: bool,
 }
 
 /// Earlier releases closed every aged payment. Those whose sets have stopped forwarding are soon closed again.
@@ -49,16 +61,20 @@ impl Waiting {
             stopped: BTreeMap::new(),
             review: None,
         };
-        waiting.next_to_load = waiting.load(OutputKey::default(), MAX_LOADED, records);
+        waiting.next_to_load = waiting.load(OutputKey::default(), MAX_LOADED, records).1;
         waiting
     }
 
-    /// Returns the key after those that it has loaded, if there is one.
-    fn load(&mut self, from: OutputKey, count: usize, records: &Records) -> Option<OutputKey> {
+    /// Returns how many of those that it has loaded were never spent, and the key after them, if there is one.
+    fn load(&mut self, from: OutputKey, count: usize, records: &Records) -> (usize, Option<OutputKey>) {
         let mut outpoints =
             OPEN.scan(&*self.store, &from, count + 1).into_iter().map(|it| it.deposit.outpoint);
-        self.loaded.extend(outpoints.by_ref().take(count).filter_map(|it| Some((it, records.payment(it)?))));
-        outpoints.next().map(output_key)
+        let mut unspent = 0;
+        for payment in outpoints.by_ref().take(count).filter_map(|it| records.payment(it)) {
+            unspent += usize::from(payment.spent.is_none());
+            self.loaded.insert(payment.announcement.deposit.outpoint, payment);
+        }
+        (unspent, outpoints.next().map(output_key))
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Payment> {
@@ -101,7 +117,7 @@ impl Waiting {
         records: &Records,
         forwards: impl Fn(Epoch) -> bool,
     ) {
-        self.review = Some(MAX_POOLED);
+        self.review = Some(Review { room: MAX_POOLED, began_at: self.next_to_load, has_wrapped: false });
         while self.is_review_due() && self.loaded.len() >= 2 * MAX_LOADED {
             self.review(books, records, &forwards);
         }
@@ -116,12 +132,15 @@ impl Waiting {
     /// That takes time for each payment, however small. So a node that catches up leaves it until the tip, unless its memory is full.
     /// If many wait on disk, it takes several calls.
     pub(super) fn review(&mut self, books: &Books, records: &Records, forwards: impl Fn(Epoch) -> bool) {
-        let Some(room) = self.review.take() else { return };
-        if let Some(from) = self.next_to_load.filter(|_| room > 0) {
-            let next = self.load(from, LOADED_AT_ONCE, records);
+        let Some(Review { room, began_at, has_wrapped }) = self.review.take() else { return };
+        let has_room = room > 0 && self.loaded.len() < MOST_IN_A_REVIEW;
+        if let Some(from) = self.next_to_load.filter(|&it| has_room && (!has_wrapped || Some(it) < began_at))
+        {
+            let (unspent, next) = self.load(from, LOADED_AT_ONCE, records);
             self.next_to_load = Some(next.unwrap_or_default());
-            if next.is_some() {
-                self.review = Some(room.saturating_sub(LOADED_AT_ONCE));
+            if next.is_some() || !has_wrapped {
+                let (room, has_wrapped) = (room.saturating_sub(unspent), has_wrapped || next.is_none());
+                self.review = Some(Review { room, began_at, has_wrapped });
                 return;
             }
         }

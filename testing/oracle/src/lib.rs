@@ -30,6 +30,8 @@ pub use credits::Credits;
 pub use elections::{Election, committees, elect};
 pub use federations::devices;
 pub use records::{AddressDeposit, Books, Records, Submitted, Totals};
-pub use vault_history::{CONNECTOR, CONNECTORS, Coin, Forwarded, Payment, Spend, VaultHistory};
+pub use vault_history::{
+    CONNECTOR, CONNECTORS, Coin, Forwarded, Payment, Spend, VaultHistory, connectors_under,
+};
 pub use verdict::{Promise, Verdict};
 pub use withdrawals::Withdrawal;

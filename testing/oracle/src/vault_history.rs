@@ -15,11 +15,15 @@ use crate::Commitment;
 /// What a connector holds.
 pub const CONNECTOR: Sats = Sats(330);
 /// The most connectors that a set has.
-pub const CONNECTORS: usize = 4;
+pub const CONNECTORS: usize = 10;
 
 /// How many connectors a set has under that version of the rules.
-fn connectors_under(rules: u32) -> usize {
-    if rules >= 3 { CONNECTORS } else { 1 }
+pub fn connectors_under(rules: u32) -> usize {
+    match rules {
+        ..3 => 1,
+        3 => 4,
+        _ => CONNECTORS,
+    }
 }
 
 /// An output at one of the vault's addresses.

@@ -345,7 +345,7 @@ def nothing_stranded(record):
     vault = record.vault
     handovers = [height for height in vault.held.values() if 0 < height <= len(record.basalt) - 5]
     funding, baton = record.genesis["basalt"]["baton"].split(":")
-    first_connectors = [(funding, int(baton) + 1 + number) for number in range(4 if record.genesis["version"] >= 6 else 1)]
+    first_connectors = [(funding, int(baton) + 1 + number) for number in range(10 if record.genesis["version"] >= 7 else 4 if record.genesis["version"] == 6 else 1)]
     for _ in vault.sweeps:
         yield True, ""
     for (txid, vout), (value, script) in vault.utxos.items():

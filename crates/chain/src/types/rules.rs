@@ -110,6 +110,11 @@ impl Rules {
         self.includes(Self::THIRD)
     }
 
+    /// Whether it gets so many that its forwards can fill most of a block.
+    pub fn gives_connectors_for_bursts(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether a payout may send fee outputs to its own address, each of which pays for merging a batch of the UTXOs there.
     pub fn consolidates(self) -> bool {
         self.includes(Self::THIRD)
@@ -152,6 +157,7 @@ impl Rules {
     }
 
     /// Whether a batch that is worth little is funded for as many inputs by the script as a set has connectors, and not only for one.
+    /// A coin of a connector's size is then always dust.
     pub fn funds_all_retired_connectors(self) -> bool {
         self.includes(Self::FOURTH)
     }

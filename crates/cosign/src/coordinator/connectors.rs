@@ -3,11 +3,15 @@
 //! A forward that Basalt does not mine holds its connector, and to evict it takes its whole fee. Its own deposits may be unable to pay
 //! that, and a newcomer should not have to. So only [two](OPEN) of the connectors are *open* to new forwards, and the next one opens when
 //! a forward is left behind. Devices keep each other to that, so that a hostile one cannot split a block's deposits among them all.
+//!
+//! That rule has [four](ORDINARY_CONNECTORS) *ordinary* connectors. Any others take only [full](super::payers::is_full) forwards. So a burst
+//! can use them all, and whatever becomes of its forwards, they hold no connector that another deposit could have gone by.
 
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use books::basalt::PendingSweep;
+use books::coins::ORDINARY_CONNECTORS;
 use policy::tx::deposit::Deposit;
 use policy::tx::forward;
 use policy::view::chains::View;
@@ -16,7 +20,7 @@ use vault::Vault;
 
 use super::forward_market::ForwardMarket;
 
-/// Two full forwards bring in 2,048 deposits a block, and take under a sixth of it.
+/// With one, deposits that cannot share a forward would take turns.
 const OPEN: usize = 2;
 
 /// The pending transaction that spends each coin.
@@ -29,7 +33,7 @@ pub(super) fn spenders(pending: &[PendingSweep]) -> Spenders<'_> {
 
 /// A set's connectors, and what Basalt's mempool does with them.
 pub(super) struct Connectors<'a> {
-    /// Each with the forward that spends it.
+    /// Each with the forward that spends it. The ordinary ones come first, and those that a block has left held come last.
     all: Vec<(OutPoint, Option<&'a PendingSweep>)>,
     market: ForwardMarket<'a>,
 }
@@ -44,6 +48,7 @@ impl<'a> Connectors<'a> {
         let with_spender = |coin| (coin, pending.iter().find(|it| it.coins.contains(&coin)));
         let mut all = Vec::from_iter(view.books.connectors_for(set.into()).into_iter().map(with_spender));
         all.retain(|(_, spender)| spender.is_none_or(|it| !is_sweep(view, set, it)));
+        all.sort_by_key(|(_, spender)| spender.is_some_and(|it| it.entered < view.books.height()));
         Self { all, market }
     }
 
@@ -55,15 +60,30 @@ impl<'a> Connectors<'a> {
 
     /// The open ones. They are free, or their forwards are on their way.
     fn open(&self) -> impl Iterator<Item = &(OutPoint, Option<&'a PendingSweep>)> {
-        let usable =
-            self.all.iter().filter(|(_, spender)| spender.is_none_or(|it| self.market.is_on_its_way(it)));
-        usable.take(OPEN)
+        let ordinary = self.all.iter().take(ORDINARY_CONNECTORS);
+        ordinary.filter(|(_, spender)| spender.is_none_or(|it| self.market.is_on_its_way(it))).take(OPEN)
+    }
+
+    /// The free ones that take only full forwards.
+    fn for_full_forwards(&self) -> impl Iterator<Item = OutPoint> {
+        let others = self.all.iter().skip(ORDINARY_CONNECTORS);
+        others.filter(|(_, spender)| spender.is_none()).map(|&(coin, _)| coin)
     }
 
     /// Whether an honest coordinator could make a forward of `connector`.
-    pub(super) fn may_spend(&self, connector: OutPoint) -> bool {
+    pub(super) fn may_spend(&self, connector: OutPoint, is_full: bool) -> bool {
         self.all.iter().any(|&(coin, spender)| coin == connector && spender.is_some())
             || self.open().any(|&(coin, _)| coin == connector)
+            || (is_full && self.for_full_forwards().any(|coin| coin == connector))
+    }
+
+    /// The one for the next full forward of a burst.
+    ///
+    /// A block's first forward goes by an open one, so that deposits arrive even if devices disagree about the others. The second open
+    /// one is then left for what fills no forward. Taking the last keeps clear of those that another device may count as ordinary.
+    pub(super) fn for_a_burst(&self) -> Option<OutPoint> {
+        let has_begun = self.all.iter().filter_map(|it| it.1).any(|it| self.market.is_on_its_way(it));
+        self.for_full_forwards().last().filter(|_| has_begun)
     }
 
     /// The first open one that is free.

@@ -54,9 +54,20 @@ pub(super) fn choose(
 pub(super) fn can_escape(view: &View, spend: &Spend) -> bool {
     let mut richest_first = spend.deposits.to_vec();
     richest_first.sort_by_key(|it| Reverse(it.affordable_fee()));
+    Escape::new(view, &richest_first, size_with(view, spend)).allows(richest_first.len(), spend.fee)
+}
+
+/// Whether the forward `spend` holds nearly as many deposits as it could.
+///
+/// A coordinator leaves room for the longest entries among all that wait, which can cost it a seventh of the deposits.
+pub(super) fn is_full(view: &View, spend: &Spend) -> bool {
+    6 * spend.deposits.len() >= 5 * most_that_fit(view, size_with(view, spend))
+}
+
+/// The most that the forward `spend` would take with any number of deposits like its own.
+fn size_with(view: &View, spend: &Spend) -> impl Fn(usize) -> VBytes {
     let loads = Loads::among(view, spend.vault.epoch(), &spend.deposits);
-    let size = |count| forward::size(&spend.vault, spend.spend_path, loads.at_most(count));
-    Escape::new(view, &richest_first, size).allows(richest_first.len(), spend.fee)
+    move |count| forward::size(&spend.vault, spend.spend_path, loads.at_most(count))
 }
 
 fn most_that_can_pay(

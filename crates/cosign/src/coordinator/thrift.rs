@@ -39,7 +39,7 @@ use super::forward_market::ForwardMarket;
 use super::routes;
 use super::sweep_bid::{self, SweepBid};
 use super::unresponsive::{SpendPaths, Unresponsive};
-use super::{bid, need, plan, traps};
+use super::{bid, need, payers, plan, traps};
 use crate::protocol::context::Context;
 use crate::protocol::deposits::KnownDeposits;
 use crate::timeouts;
@@ -281,7 +281,7 @@ fn splits_needlessly(view: &View, mempool: &MempoolView, duty: Duty, spend: &Spe
         &mempool.snapshot.sweeps,
         ForwardMarket::new(view, mempool.highest_urgent, ages),
     );
-    !is_first && (underpays || !connectors.may_spend(connector))
+    !is_first && (underpays || !connectors.may_spend(connector, payers::is_full(view, spend)))
 }
 
 /// The size that a forward pays for. The second set to sign a joint one cannot know the spend path of the first, whose

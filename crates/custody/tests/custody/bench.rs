@@ -173,10 +173,16 @@ impl Bench {
 
     /// A network that has the newest rules from genesis, and whose founders have paid for its connectors.
     pub(crate) fn newest(coins: &[u64], reserve: u64, params: Params) -> Self {
-        let connectors = [books::coins::CONNECTOR.0; 4];
+        Self::newest_on(Rules::default(), coins, reserve, params)
+    }
+
+    /// The same on a Basalt with other limits.
+    pub(crate) fn newest_on(rules: Rules, coins: &[u64], reserve: u64, params: Params) -> Self {
+        let connectors =
+            vec![books::coins::CONNECTOR.0; books::coins::connectors_of_a_set(chain::Rules::NEWEST)];
         let coins = [&coins[..1], &connectors, &coins[1..]].concat();
         let (weights, reserve) = (Setup::default().weights, reserve + connectors.iter().sum::<u64>());
-        Self::founded(chain::CHAIN_VERSION, Rules::default(), &weights, &coins, reserve, params)
+        Self::founded(chain::CHAIN_VERSION, rules, &weights, &coins, reserve, params)
     }
 
     /// One with the oldest genesis, on a Basalt with other limits.

@@ -152,7 +152,7 @@ impl Store for Counted {
     }
 }
 
-/// A node announces 4,096 after each block. Here each block spends those that it has announced.
+/// A node announces 10,240 after each block. Here each block spends those that it has announced.
 #[test]
 fn every_payment_of_a_burst_of_20_000_is_announced_in_its_turn() {
     let (mut flooded, mut announced) = (Flooded::new(MemoryStore::shared(), Sats(400_000)), BTreeSet::new());

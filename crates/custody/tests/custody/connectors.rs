@@ -10,7 +10,7 @@ use policy::tx::forward::{Connector, ForwardTerms};
 use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;
 use policy::tx::refusal::Refusal;
-use primitives::{Epoch, Millis, Sats};
+use primitives::{Epoch, Millis, Sats, VBytes};
 use vault::{AddressTerms, SpendPath};
 
 use crate::bench::{Bench, COIN, devices};
@@ -34,14 +34,14 @@ fn counts<const SETS: usize>(bench: &Bench) -> [usize; SETS] {
 }
 
 #[test]
-fn a_set_has_four_connectors_from_genesis_or_its_handover_and_loses_them_together() {
+fn a_set_has_ten_connectors_from_genesis_or_its_handover_and_loses_them_together() {
     let mut bench = Bench::newest(&[COIN; 5], COIN / 20, Params::default());
-    assert_eq!(counts(&bench), [4]);
+    assert_eq!(counts(&bench), [10]);
     (1..FORWARDING_SETS).for_each(|_| bench.hand_over());
-    assert_eq!(counts(&bench), [4; 7]);
+    assert_eq!(counts(&bench), [10; 7]);
 
     bench.hand_over();
-    assert_eq!(counts(&bench), [0, 4, 4, 4, 4, 4, 4, 4]);
+    assert_eq!(counts(&bench), [0, 10, 10, 10, 10, 10, 10, 10]);
     assert_eq!(bench.witness().peg().books().unwrap().awaiting_reclaims().count(), 1);
     bench.hand_over();
     bench.mine_slowly(3);
@@ -55,7 +55,7 @@ fn the_connectors_of_a_retired_set_go_in_one_sweep_although_only_the_script_is_l
         bench.hand_over();
         finish(&mut bench);
     }
-    assert_eq!((bench.connectors(0).len(), bench.coins_at(0)), (0, vec![CONNECTOR.0; 4]));
+    assert_eq!((bench.connectors(0).len(), bench.coins_at(0)), (0, vec![CONNECTOR.0; 10]));
 
     bench.stall_every_session();
     bench.elect();
@@ -64,7 +64,7 @@ fn the_connectors_of_a_retired_set_go_in_one_sweep_although_only_the_script_is_l
     assert_eq!(bench.coins_at(0), [] as [u64; 0]);
 }
 
-/// At that rate a connector is worth more than its input by the key path, so it is no dust.
+/// At that rate a connector is worth more than its input by the key path, and far less than its input by the script.
 #[test]
 fn so_do_they_in_the_cheapest_market() {
     let mut bench = lasting();
@@ -73,7 +73,7 @@ fn so_do_they_in_the_cheapest_market() {
         bench.hand_over();
         finish(&mut bench);
     }
-    assert_eq!(bench.connectors(0).len(), 4);
+    assert_eq!(bench.connectors(0).len(), 10);
 
     bench.stall_every_session();
     // Only a handover has the dust budget, and the first one comes while they are still connectors.
@@ -96,6 +96,19 @@ fn the_payout_that_posts_the_third_rules_fills_up_every_set_that_forwards() {
     assert_eq!(counts(&bench), [4, 4]);
 }
 
+/// Nine more for each of them would not fit in one payout.
+#[test]
+fn a_network_with_tiny_transactions_takes_the_fourth_rules_with_four_connectors_a_set() {
+    let params = Params { max_tx_size: VBytes(1_500), max_cluster_size: VBytes(2_500), ..Params::default() };
+    let mut bench = Bench::with(&[COIN], COIN / 20, params);
+    (2..FORWARDING_SETS).for_each(|_| bench.hand_over());
+    amend_the_rules(&mut bench, Rules::FOURTH);
+    bench.save(&[50_000]);
+    bench.mine_slowly(2);
+
+    assert_eq!((counts(&bench), bench.paid().len()), ([4; FORWARDING_SETS], 1));
+}
+
 #[test]
 fn a_skipped_set_gets_no_connector_so_its_deposits_end_no_older_sets_forwarding() {
     let mut bench = lasting();
@@ -108,20 +121,7 @@ fn a_skipped_set_gets_no_connector_so_its_deposits_end_no_older_sets_forwarding(
     let skipped = pay(&mut bench, 1, 1, COIN, LIMIT);
     mine(&mut bench, 2);
     assert!(has_arrived(&bench, &skipped));
-    assert_eq!(counts(&bench), [4, 0]);
-}
-
-#[test]
-fn a_burst_goes_two_full_forwards_to_a_block() {
-    let mut bench = lasting();
-    (0..3).for_each(|_| _ = pay_many(&mut bench, 750, Sats(100_000), LIMIT));
-    let mut are_full = |blocks| {
-        mine(&mut bench, blocks);
-        let mined = &bench.ledger.block_at(bench.ledger.height()).unwrap().txdata;
-        let forwards = mined.iter().filter(|tx| tx.input.len() > 10);
-        Vec::from_iter(forwards.map(|tx| tx.input.len() > 1_000))
-    };
-    assert_eq!([are_full(2), are_full(1)], [vec![true, true], vec![false]]);
+    assert_eq!(counts(&bench), [10, 0]);
 }
 
 #[test]
@@ -139,11 +139,21 @@ fn a_burst_that_every_node_finds_is_forwarded_whole_although_little_of_it_is_ann
     assert_eq!((waiting, bench.announced.len()), (0, 128));
 }
 
-/// What a device says when a hostile one asks for a forward of `deposit` by the set's connector at `place`.
-fn verdict(bench: &mut Bench, deposit: Deposit, place: usize, rate: u64) -> Result<(), Refusal> {
-    let Terms::Forward(terms) = at_rate(bench, &[deposit], SpendPath::KeyPath, rate) else { unreachable!() };
-    let terms = ForwardTerms { connector: Some(Connector(bench.connectors(0)[place])), ..terms };
-    let draft = custody::testing::draft(bench.witness(), &bench.chain, Terms::Forward(terms)).unwrap();
+/// A forward of `deposits` by the set's connector at `place`.
+pub(crate) fn by_connector(bench: &Bench, deposits: &[Deposit], place: usize, rate: u64) -> Terms {
+    let Terms::Forward(terms) = at_rate(bench, deposits, SpendPath::KeyPath, rate) else { unreachable!() };
+    Terms::Forward(ForwardTerms { connector: Some(Connector(bench.connectors(0)[place])), ..terms })
+}
+
+/// What a device says when a hostile one asks for that.
+pub(crate) fn verdict(
+    bench: &mut Bench,
+    deposits: &[Deposit],
+    place: usize,
+    rate: u64,
+) -> Result<(), Refusal> {
+    let terms = by_connector(bench, deposits, place, rate);
+    let draft = custody::testing::draft(bench.witness(), &bench.chain, terms).unwrap();
     let (hostile, judge) = (device(0).key(), device(7).key());
     let message = Message::SessionProposal(bench.second_round(hostile, judge, &draft.proposal));
     bench.answers.clear();
@@ -161,10 +171,10 @@ fn a_hostile_device_cannot_split_a_blocks_deposits_among_all_the_connectors() {
 
     let refused = Err(Refusal::Wasteful);
     assert_eq!(
-        [0, 1, 2, 3].map(|place| verdict(&mut bench, deposit, place, 5)),
+        [0, 1, 2, 3].map(|place| verdict(&mut bench, &[deposit], place, 5)),
         [Ok(()), Ok(()), refused, refused]
     );
-    assert_eq!([0, 1].map(|place| verdict(&mut bench, deposit, place, 3)), [Ok(()), refused]);
+    assert_eq!([0, 1].map(|place| verdict(&mut bench, &[deposit], place, 3)), [Ok(()), refused]);
 }
 
 // Before version 3 of the rules, the coordinators of release 0.3.0 ask for spares.

@@ -76,7 +76,7 @@ fn payments_to_a_set_whose_signers_are_gone_hold_up_no_other_sets() {
 fn late_payments_that_wait_for_the_reserve_hold_up_no_new_ones() {
     let params = Params { reserve_target: Sats(COIN), ..Params::default() };
     let mut bench = with_old_address(Bench::with(&[5 * COIN], COIN / 5, params));
-    let crowd = crowd(&mut bench, 2);
+    let crowd = crowd(&mut bench, 5);
     assert_forwards_beside(bench, crowd);
 }
 
@@ -86,7 +86,7 @@ fn a_crowd_that_offers_more_goes_first_and_pays_for_every_forward_that_it_fills(
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let reserve = bench.balance().reserve;
     give_out(&mut bench, AddressTerms::plain(account(9).key(), HIGH_LIMIT));
-    crowd(&mut bench, 2);
+    crowd(&mut bench, 5);
     let deposit = pay(&mut bench, 0, 1, 400_000, LIMIT);
     mine(&mut bench, 2);
     assert!(matches!(state(&bench, &deposit), DepositState::AwaitingForward { .. }));

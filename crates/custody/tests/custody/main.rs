@@ -36,6 +36,7 @@ mod forgetting;
 mod forward_memos;
 mod forwarding;
 mod forwards_attacked;
+mod full_forwards;
 mod held_deposits;
 mod hostile;
 mod joint;

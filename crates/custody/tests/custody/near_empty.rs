@@ -7,6 +7,8 @@ use primitives::Sats;
 use crate::bench::{Bench, COIN, devices};
 
 const RESERVE: u64 = 9_000;
+/// It pays for the handover with its connectors, and for one withdrawal.
+const TOO_LITTLE_FOR_A_SWEEP: u64 = 5_300;
 /// Their fees come to 440,000 sat.
 const ACCOUNTS: u64 = 400;
 
@@ -71,7 +73,7 @@ fn no_withdrawal_leaves_the_baton_too_little_to_fund_a_sweep() {
 
 #[test]
 fn unless_the_reserve_cannot_pay_for_that_sweep_and_then_a_top_up_is_asked_for() {
-    let mut bench = drained(Bench::newest, 4_000);
+    let mut bench = drained(Bench::newest, TOO_LITTLE_FOR_A_SWEEP);
     assert_eq!(bench.coins_at(0), [COIN, COIN]);
     bench.set_market(60);
     bench.save(&[COIN / 2]);
@@ -85,7 +87,7 @@ fn unless_the_reserve_cannot_pay_for_that_sweep_and_then_a_top_up_is_asked_for()
 #[test]
 #[should_panic(expected = "only a top-up ends the wait")]
 fn fees_end_the_wait_behind_a_baton_that_was_drained_all_the_same() {
-    let mut bench = drained(Bench::newest, 4_000);
+    let mut bench = drained(Bench::newest, TOO_LITTLE_FOR_A_SWEEP);
     bench.open_accounts(ACCOUNTS);
     bench.set_market(60);
     bench.save(&[COIN / 2]);

@@ -283,12 +283,11 @@ fn chained_by_a_reorg(amount: u64, stay_mined: bool) -> (Bench, Deposit) {
         let large = pay(&mut bench, 0, 1, COIN / 10, LIMIT);
         mine(&mut bench, 1);
         let first = bench.ledger.mempool().spender(&large.outpoint).unwrap().txid;
-        let crowd = forwarded(&mut bench, 300, amount);
         // A forward takes the first connector by txid, which is the newest one only now and then.
-        if bench.ledger.mempool().spender(&bitcoin::OutPoint::new(first, 1)).is_none() {
-            mine(&mut bench, 1);
+        if bench.connectors(0)[1] < bitcoin::OutPoint::new(first, 1) {
             continue;
         }
+        let crowd = forwarded(&mut bench, 300, amount);
         let payments = bench.ledger.transaction(&crowd[0].outpoint.txid).unwrap().clone();
         bench.set_market(12);
         bench.ledger.reorg(1).unwrap();

@@ -49,8 +49,8 @@ async fn the_block_that_funds_the_vault_gives_it_its_first_connectors() {
     let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
     let basalt: basalt::server::Config = toml::from_str(&network.read("basalt.toml")).unwrap();
 
-    let after_baton = &basalt.genesis_outputs[genesis.basalt.baton.vout as usize + 1..][..4];
-    assert_eq!(after_baton, vec![genesis.first_vault().unwrap().output(books::coins::CONNECTOR); 4]);
+    let after_baton = &basalt.genesis_outputs[genesis.basalt.baton.vout as usize + 1..][..10];
+    assert_eq!(after_baton, vec![genesis.first_vault().unwrap().output(books::coins::CONNECTOR); 10]);
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 
 use bitcoin::TxOut;
 use books::baton::SMALLEST_COIN;
-use books::coins::{Address, Holding, connectors_of_a_set};
+use books::coins::{Address, CONNECTOR, Holding, connectors_of_a_set};
 use books::fetches::{unmarked_at_least, unmarked_at_most};
 use books::ledger::Books;
 use chain::Genesis;
@@ -143,9 +143,14 @@ impl<'a> Planner<'a> {
     /// A coin of up to this much at `address` is dust: it is worth no more than its input.
     ///
     /// The limit is far higher where the winners may never have taken office. Nobody is meant to pay there, and they may well not sign.
+    ///
+    /// Retired connectors are dust in any market. Their own value would have the script sweep them one or two at a time.
     pub fn dust_limit(&self, address: Address) -> Sats {
         match self.books.has_lapsed(address) {
             true => self.by_script(1).saturating_mul(LAPSED_DUST_SWEEPS),
+            false if self.books.rules().funds_all_retired_connectors() => {
+                self.smallest_input_fee().max(CONNECTOR)
+            }
             false => self.smallest_input_fee(),
         }
     }

@@ -7,9 +7,10 @@ use chain::Sighting;
 use primitives::Epoch;
 
 use crate::tx::deposit::Deposit;
+use crate::tx::forward::MAX_DEPOSITS;
 
-/// The most deposits that a node keeps, or announces after one block. It is four blocks' worth of forwards.
-pub const MAX_POOLED: usize = 4_096;
+/// The most deposits that a node keeps, or announces after one block. It is a full forward for each of a set's ten connectors.
+pub const MAX_POOLED: usize = 10 * MAX_DEPOSITS;
 
 /// Says that a deposit address of some set has been paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

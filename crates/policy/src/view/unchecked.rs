@@ -7,10 +7,10 @@ use std::collections::{BTreeSet, VecDeque};
 
 use primitives::{Sats, Sender};
 
-use super::announcement::{Announcement, MAX_POOLED};
+use super::announcement::Announcement;
 
 /// The most that wait, from all senders together.
-const MAX_WAITING: usize = 4 * MAX_POOLED;
+const MAX_WAITING: usize = 16_384;
 
 /// An honest node also passes on a stranger's real dust, so those that can pay most go first, and are dropped last.
 type Queue = BTreeSet<(Sats, Announcement)>;

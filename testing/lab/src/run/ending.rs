@@ -351,7 +351,7 @@ mod tests {
             sweep_delay: None,
         };
         assert_eq!(
-            [330, 331, 1_320, 1_650].map(|sats| dust(&[holding(sats)], &BTreeSet::new())),
+            [330, 331, 3_300, 3_630].map(|sats| dust(&[holding(sats)], &BTreeSet::new())),
             [0, 1, 0, 1]
         );
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
 use books::coins::FORWARDING_SETS;
-use oracle::{Audit, CONNECTOR, CONNECTORS, Commitment};
+use oracle::{Audit, CONNECTOR, Commitment, connectors_under};
 use primitives::{Epoch, Sats};
 
 use super::forwards::mined;
@@ -32,14 +32,18 @@ impl Checker {
         let connectors = payouts.flat_map(|(_, tx)| &tx.output).filter(|it| it.value == CONNECTOR.into());
         let holders = BTreeSet::from_iter(connectors.filter_map(|it| self.epoch_of(&it.script_pubkey)));
         let holders = holders.into_iter().rev().take(FORWARDING_SETS + 1);
+        let posted = mined(cluster).filter_map(|(_, tx)| Commitment::of(tx)?.rules);
+        let rules = posted.fold(cluster.genesis().first_rules().version(), u32::max);
+        let is_cramped = cluster.genesis().params.max_tx_size.0 < 6_880;
+        let each = connectors_under(if is_cramped { 3 } else { rules.max(3) });
         let mut may_stay =
-            BTreeSet::from_iter(holders.flat_map(|it| (0..CONNECTORS).map(move |number| (it, number))));
+            BTreeSet::from_iter(holders.flat_map(|it| (0..each).map(move |number| (it, number))));
         let is_stranded = |(outpoint, coin): &(OutPoint, &basalt::Coin)| {
             let Some(address) = self.epoch_of(&coin.output.script_pubkey) else { return false };
             let is_connector = coin.output.value == CONNECTOR.into()
                 && outpoint.vout > 0
                 && cluster.signed().iter().any(|it| it.txid == outpoint.txid)
-                && (0..CONNECTORS).any(|number| may_stay.remove(&(address, number)));
+                && (0..each).any(|number| may_stay.remove(&(address, number)));
             address < epoch && !is_connector && !not_due.contains_key(&outpoint.txid)
         };
         cluster.ledger().coins().into_iter().filter(is_stranded).count()

@@ -6,11 +6,13 @@
 use std::iter;
 
 use bitcoin::TxOut;
-use books::coins::{CONNECTOR, connectors_of_a_set};
+use books::coins::{CONNECTOR, FORWARDING_SETS, ORDINARY_CONNECTORS, connectors_of_a_set};
+use chain::Rules;
 use vault::Vault;
 
 use super::PayoutTerms;
 use crate::tx::refusal::{Refusal, require};
+use crate::tx::spend::VAULT_OUTPUT_BYTES;
 use crate::view::chains::View;
 
 /// What each set lacks of its number: those that the baton goes `from` and `to`, and the older ones that have any.
@@ -38,9 +40,17 @@ pub(super) fn outputs(
     sets.sort_by_key(|&address| view.books.place(address));
     sets.dedup();
     for address in sets {
-        let lacking = connectors_of_a_set(rules).saturating_sub(view.books.at(address).connectors.len());
+        let lacking = number(view, rules).saturating_sub(view.books.at(address).connectors.len());
         let connector = TxOut { value: CONNECTOR.into(), script_pubkey: address.script_pubkey() };
         outputs.extend(iter::repeat_n(connector, lacking));
     }
     Ok(outputs)
+}
+
+/// How many a set gets. Those for bursts are left out where Basalt's transactions are so small that the payout which fills up every set
+/// would be half connectors. It might then never fit, and a handover would have too few fee outputs to sweep them.
+fn number(view: &View, rules: Rules) -> usize {
+    let all = connectors_of_a_set(rules);
+    let for_every_set = ((FORWARDING_SETS + 1) * all) as u64 * VAULT_OUTPUT_BYTES;
+    if 2 * for_every_set <= view.genesis.params.max_tx_size.0 { all } else { all.min(ORDINARY_CONNECTORS) }
 }
