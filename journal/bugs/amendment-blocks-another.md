@@ -26,7 +26,17 @@ Both layers together can now complete an amendment in every block, and each new 
 ## Undone
 
 An independent review found that this broke promise 262, by which only one amendment can wait. Amendments in consecutive blocks would also each have refilled the daily fee limit, which could happen only once a week before.
-That is worse than the delay, so we undid the change and its tests. The stop stays a documented limit.
+That is worse than the delay, so we undid the change and its tests. The stop stayed a documented limit.
+
+## Fixed under version 4
+
+Both objections were to two *fee settings* in a row. So version 4 makes one exception: new rules can be approved while only fee settings wait. Those keep their week, and still hold back the next fee settings, so the daily limit refills at most once a week. Nothing can be approved while new rules wait.
+An amendment then comes into force ahead of one with a lower number, and one block can bring one into force and complete another. The three judges follow that.
+
+`new_rules_can_be_approved_while_new_fee_settings_wait` was the expected failure. It now runs under version 4 and checks what must still wait, and its neighbour holds version 3 to the old rule.
+
+The cost is that promise 262 now says one amendment *of each kind*. The status names only the newer of two that wait, and `/v1/amendments` lists both. A network under version 3 keeps the old rule, since release 0.4.0 would refuse the block.
+So the amendment to version 4 can itself be held up for a week, and no real network can use the exception before there is a version 5.
 
 ## The other causes of a stop
 

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 from devices import with_devices
 from formats import elect
-from reader.amendments import Amendment, Fees
+from reader.amendments import Amendment, Fees, has_its_turn
 from reader.blocks import FIRST_RULES
 from reader.encoding import key_bytes
 from reader.op_returns import Commitment
@@ -40,31 +40,30 @@ class Amendments:
         self.in_force: dict[int, Fees] = {}
         # The same for the versions of the rules.
         self.rules: dict[int, int] = {0: rules}
-        # A complete amendment, with the least height and slot of a block that brings it into force.
-        self.waiting: tuple[Amendment, int, int] | None = None
+        # Each complete amendment, with the least height and slot of a block that brings it into force.
+        self.waiting: dict[Amendment, tuple[int, int]] = {}
 
     def seat(self, voters: Voters) -> None:
         self.voters = voters
         self.approvals: dict[str, Amendment] = {}
 
     def count(self, height: int, slot: int, approvals: Iterable[tuple[str, Amendment]]) -> None:
-        if self.waiting:
-            amendment, due_height, due_slot = self.waiting
+        self.approvals.update((key, each) for key, each in approvals if has_its_turn(each, self.waiting, max(self.rules.values())))
+        for amendment, (due_height, due_slot) in list(self.waiting.items()):
             if height >= due_height and slot >= due_slot:
                 if isinstance(amendment.change, Fees):
                     self.in_force[height] = amendment.change
                 else:
                     self.rules[height] = amendment.change
-                self.next_number, self.waiting = self.next_number + 1, None
-            return
-        self.approvals.update(approvals)
+                del self.waiting[amendment]
         self.approvals = {
             key: each for key, each in self.approvals.items() if each.number == self.next_number and height <= each.last_height
         }
         for amendment in set(self.approvals.values()):
             if self.voters.suffice_for(amendment, {key for key, each in self.approvals.items() if each == amendment}):
                 delay = self.params["device_change_delay_seconds"] if isinstance(amendment.change, Fees) else 0
-                self.waiting = amendment, height + self.params["epoch_blocks"], slot + delay
+                self.waiting[amendment] = height + self.params["epoch_blocks"], slot + delay
+                self.next_number += 1
 
     def params_at(self, height: int) -> Mapping[str, int]:
         """The settings for a payout that relies on that block."""

@@ -155,6 +155,16 @@ class ComingIntoForce(MadeUpRun):
         self.assertEqual(amendments.params_at(16), self.genesis["params"])
         self.assertEqual([amendments.params_at(17)[name] for name in Fees._fields], [9, 2 * LIMIT, 7])
 
+    def test_only_from_version_4_on_new_rules_overtake_them(self):
+        for version, rules in (6, {0: 3}), (7, {0: 4, 13: 5}):
+            self.setUp()
+            self.genesis["version"] = version
+            self.approve(2)
+            self.approve(3, number=2, change={"rules": 5})
+            self.approve(14, number=3)
+            amendments = amendments_in(self.genesis, self.blocks)
+            self.assertEqual((list(amendments.in_force), amendments.rules), ([17], rules))
+
     def test_they_wait_for_an_epoch_if_the_delay_is_shorter(self):
         self.genesis["params"]["device_change_delay_seconds"] = 1
         self.approve(2)

@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 from basalt_format import THRESHOLD, needed, weight_of
-from reader.amendments import Amendment, Fees
+from reader.amendments import Amendment, Fees, has_its_turn
 from reader.blocks import Block
 
 
@@ -18,8 +18,8 @@ class DailyLimits:
         self.amended_rules: dict[int, int] = {}
         self.recorded: list[tuple[int, str, bool]] = []
         self.approvals: dict[str, Amendment] = {}
-        # An amendment that waits to come into force, with the block in which it became complete.
-        self.complete: tuple[Amendment, Block] | None = None
+        # Each amendment that waits to come into force, with the block in which it became complete.
+        self.complete: dict[Amendment, Block] = {}
 
     def at(self, height: int) -> int:
         return self.since[max(each for each in self.since if each <= height)]
@@ -34,13 +34,14 @@ class DailyLimits:
         for request in block.requests:
             if request.amendment:
                 self.recorded.append((block.height, request.account, self.is_valid(request.account, request.amendment, block, voters)))
-        if self.complete:
-            self.bring_into_force(*self.complete, block)
-            return
-        self.approvals |= {request.account: request.amendment for request in block.requests if request.amendment}
+        approvals = {request.account: request.amendment for request in block.requests if request.amendment}
+        self.approvals |= {key: each for key, each in approvals.items() if has_its_turn(each, self.complete, self.rules)}
+        for amendment, completed_in in list(self.complete.items()):
+            self.bring_into_force(amendment, completed_in, block)
         for amendment in set(self.approvals.values()):
             if amendment.number == self.amendments + 1 and block.height <= amendment.last_height and self.is_approved(amendment, voters):
-                self.complete = amendment, block
+                self.complete[amendment] = block
+                self.amendments += 1
 
     def is_valid(self, signer: str, amendment: Amendment, block: Block, voters: SimpleNamespace) -> bool:
         def is_open(each: Amendment | None) -> bool:
@@ -48,8 +49,8 @@ class DailyLimits:
 
         has_quorums = THRESHOLD <= amendment.devices <= len(voters.devices) and 50 <= amendment.weight_percent <= 100
         rises = isinstance(amendment.change, Fees) or amendment.change > self.rules
-        may_approve = signer in [*voters.devices, *dict(voters.members)] and not self.complete and not is_open(self.approvals.get(signer))
-        return may_approve and is_open(amendment) and has_quorums and rises
+        may_approve = signer in [*voters.devices, *dict(voters.members)] and not is_open(self.approvals.get(signer))
+        return may_approve and has_its_turn(amendment, self.complete, self.rules) and is_open(amendment) and has_quorums and rises
 
     def is_approved(self, amendment: Amendment, voters: SimpleNamespace) -> bool:
         devices = sum(self.approvals.get(key) == amendment for key in voters.devices)
@@ -67,4 +68,4 @@ class DailyLimits:
             self.amended[block.height] = amendment.change
         else:
             self.rules = self.amended_rules[block.height] = amendment.change
-        self.amendments, self.complete = self.amendments + 1, None
+        del self.complete[amendment]

@@ -92,6 +92,17 @@ class ComingIntoForce(unittest.TestCase):
         self.assertEqual(self.heights((2, self.FEES, everyone), slots_a_block=100), [12])
         self.assertEqual(self.heights((2, self.FEES._replace(change=2), everyone), (13, self.FEES._replace(number=2), everyone)), [28])
 
+    def test_only_from_version_4_on_new_rules_overtake_fee_settings(self):
+        voters = SimpleNamespace(epoch=0, devices=DEVICES, members=[("a", 1)])
+        approved = {2: self.FEES, 3: self.FEES._replace(number=2, change=5), 14: self.FEES._replace(number=3)}
+        for rules, amended, valid in (3, {}, {2}), (4, {13: 5}, {2, 3}):
+            limits = DailyLimits(PARAMS, rules)
+            for height in range(1, 50):
+                requests = [SimpleNamespace(account=key, amendment=approved.get(height)) for key in [*DEVICES, "a"]]
+                limits.apply(SimpleNamespace(height=height, slot=10 * height, requests=requests), voters)
+            self.assertEqual((list(limits.amended), limits.amended_rules), ([IN_FORCE], amended))
+            self.assertEqual({height for height, _, is_valid in limits.recorded if is_valid}, valid)
+
 
 class AmendedLimits(unittest.TestCase):
     def test_without_an_amendment_the_limit_is_that_of_genesis(self):

@@ -1,6 +1,6 @@
 """An amendment, as a request holds it and as the API shows it."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 from .encoding import Reader
@@ -35,3 +35,8 @@ class Amendment(NamedTuple):
     def from_api(fields: Mapping[str, Any]) -> "Amendment":
         change = Fees(**fields["change"]["fees"]) if "fees" in fields["change"] else fields["change"]["rules"]
         return Amendment(fields["number"], fields["last_height"], fields["devices"], fields["weight_percent"], change)
+
+
+def has_its_turn(amendment: Amendment, waiting: Iterable[Amendment], rules: int) -> bool:
+    """Whether it can be approved while those wait. From version 4 on, new rules do not wait for fee settings."""
+    return all(rules >= 4 and isinstance(each.change, Fees) and not isinstance(amendment.change, Fees) for each in waiting)

@@ -55,7 +55,7 @@ pub struct Status {
     pub election_rates: ElectionRates,
     /// The change of device that both layers have approved, until the new device is in office.
     pub incoming_device: Option<ApprovedChange>,
-    /// The amendment that both layers have approved, until it is in force.
+    /// The newest amendment that both layers have approved and that is not in force yet.
     pub incoming_amendment: Option<ApprovedAmendment>,
     /// The fee settings in force at the tip, which an amendment can have changed since genesis.
     pub fees: Option<FeeSettings>,

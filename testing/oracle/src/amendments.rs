@@ -20,7 +20,7 @@ pub(crate) fn in_force(
     let (params, threshold) = (&genesis.params, genesis.federation.threshold());
     let (mut seated, mut voters) = (genesis.federation.devices(), genesis.committee.clone());
     let mut approvals = BTreeMap::<Key, Amendment>::new();
-    let (mut next, mut complete) = (1, None::<(Amendment, &BlockSummary)>);
+    let (mut next, mut waiting) = (1, Vec::<(Amendment, &BlockSummary)>::new());
 
     let mut settings = BTreeMap::from([(0, params.into())]);
     let mut rules = BTreeMap::from([(0, genesis.version.clamp(4, 7) - 3)]);
@@ -36,21 +36,29 @@ pub(crate) fn in_force(
                     && seated.iter().filter(|key| approves(key)).count() >= threshold.max(it.devices.into())
                     && (2 * approving > total && 100 * approving >= total * u64::from(it.weight_percent))
             };
-            let Some((amendment, at)) = complete else {
-                complete = approvals.values().find(has_both_layers).map(|&it| (it, block));
-                continue;
-            };
-            let has_waited = block.height.0 >= at.height.0 + params.epoch_blocks;
-            match amendment.change {
-                AmendedPart::Rules(version) if has_waited => _ = rules.insert(block.height.0, version),
-                AmendedPart::Fees(fees)
-                    if has_waited && block.slot.0 >= at.slot.0 + params.device_change_delay_seconds =>
-                {
-                    settings.insert(block.height.0, fees);
+            // From version 4 on, new rules do not wait for fee settings.
+            let is_fees = |it: &Amendment| matches!(it.change, AmendedPart::Fees(_));
+            let may_overtake = |it: &Amendment| !is_fees(it) && rules.values().max() >= Some(&4);
+            let has_its_turn =
+                |it: &&Amendment| waiting.iter().all(|(earlier, _)| is_fees(earlier) && may_overtake(it));
+            let complete = approvals.values().filter(has_its_turn).find(has_both_layers).copied();
+            waiting.retain(|(amendment, at)| {
+                let has_waited = block.height.0 >= at.height.0 + params.epoch_blocks;
+                match amendment.change {
+                    AmendedPart::Rules(version) if has_waited => _ = rules.insert(block.height.0, version),
+                    AmendedPart::Fees(fees)
+                        if has_waited && block.slot.0 >= at.slot.0 + params.device_change_delay_seconds =>
+                    {
+                        settings.insert(block.height.0, fees);
+                    }
+                    _ => return true,
                 }
-                _ => continue,
+                false
+            });
+            if let Some(amendment) = complete {
+                waiting.push((amendment, block));
+                next += 1;
             }
-            (next, complete) = (next + 1, None);
         }
         if let Some((election, devices)) = elections.get(epoch).zip(devices.get(epoch)) {
             seated = devices;

@@ -32,9 +32,9 @@ impl Chain {
         self.tip_state.next_amendment()
     }
 
-    /// The approved amendment that is not in force yet.
+    /// The newest approved amendment that is not in force yet.
     pub fn incoming_amendment(&self) -> Option<&ApprovedAmendment> {
-        self.tip_state.pending_amendment()
+        self.tip_state.pending_amendments().next_back()
     }
 
     /// The amendments that have some approvals but not enough, each with the seats of the [voters](Self::voters) that gave them.

@@ -44,7 +44,13 @@ pub(crate) fn check_approval(
     }
     check(state, amendment, height)?;
     let has_approved = state.amenders.get(&approver).is_some_and(|&it| check(state, it, height).is_ok());
-    if elected != state.voters().epoch() || state.pending_amendment().is_some() || has_approved {
+    // Fee settings wait for any other amendment, since each new daily limit starts full. Rules wait for rules, so the version only rises.
+    let overtakes = |it: &ApprovedAmendment| {
+        state.rules().lets_rules_overtake_fees()
+            && amendment.rules().is_some()
+            && it.amendment.rules().is_none()
+    };
+    if elected != state.voters().epoch() || !state.pending_amendments().all(overtakes) || has_approved {
         return Err(RequestError::StaleApproval);
     }
     Ok(())
@@ -70,12 +76,16 @@ impl Amendment {
     }
 }
 
-/// The amendment that the block of `header` completes or brings into force, as it then stands.
-pub(crate) fn advanced(params: &Params, state: &State, header: &Header) -> Option<ApprovedAmendment> {
-    if let Some(&pending) = state.pending_amendment() {
-        let is_due = header.height >= pending.due_height && header.slot >= pending.due_at;
-        return is_due.then_some(ApprovedAmendment { in_force_at: Some(header.height), ..pending });
-    }
+/// The amendments that the block of `header` brings into force or completes, as they then stand.
+pub(crate) fn advanced(params: &Params, state: &State, header: &Header) -> Vec<ApprovedAmendment> {
+    let due =
+        state.pending_amendments().filter(|it| header.height >= it.due_height && header.slot >= it.due_at);
+    let in_force = due.map(|&it| ApprovedAmendment { in_force_at: Some(header.height), ..it });
+    in_force.chain(completed(params, state, header)).collect()
+}
+
+/// One that must wait for another has no approvals, since [`check_approval`] refuses them.
+fn completed(params: &Params, state: &State, header: &Header) -> Option<ApprovedAmendment> {
     let has_both_layers = |&amendment: &Amendment| {
         let (set, seats) = (state.voters(), approvers(state, amendment));
         let devices = seats.iter().filter(|seat| matches!(seat, Seat::Device(_))).count();

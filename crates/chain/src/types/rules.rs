@@ -172,6 +172,11 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
+    /// Whether an amendment of the rules can be approved while new fee settings wait.
+    pub fn lets_rules_overtake_fees(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
     pub fn requires_annex(self) -> bool {
         self.includes(Self::THIRD)

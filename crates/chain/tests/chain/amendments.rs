@@ -2,7 +2,8 @@
 
 use chain::testing::{Network, Setup, account, device, producer};
 use chain::{
-    Action, Amended, Amendment, BlockError, Chain, FeeSettings, Params, RequestError, Rules, UnknownRules,
+    Action, Amended, Amendment, BlockError, Chain, FeeSettings, Genesis, Params, RequestError, Rules,
+    UnknownRules,
 };
 use primitives::{Epoch, FeeRate, Height, Sats, SecretKey};
 use store::{MemoryStore, Store};
@@ -137,30 +138,63 @@ fn new_fee_settings_wait_for_a_whole_epoch_and_for_the_public_delay() {
     }
 }
 
-fn while_fee_settings_wait() -> (Network, Chain) {
+fn while_fee_settings_wait(version: u32) -> (Network, Chain) {
     let params = Params { device_change_delay_seconds: 3_000, ..Setup::default().params };
-    let net = Network::new(&Setup { params, ..Setup::default() });
+    let net = Network::with(Genesis { version, ..Setup { params, ..Setup::default() }.genesis() });
     let mut chain = net.chain();
     approve(&net, &mut chain, OF_FEES, &everyone());
     (net, chain)
 }
 
+const OF_NEXT_RULES: Amendment = Amendment { number: 2, change: Amended::Rules(5), ..OF_RULES };
+
 fn refusal_of_new_rules(chain: &Chain) -> Option<RequestError> {
-    chain.sign_amendment(&device(0), Amendment { number: 2, ..OF_RULES }).err()
+    chain.sign_amendment(&device(0), OF_NEXT_RULES).err()
 }
 
 #[test]
-#[should_panic(expected = "the rules must wait")]
 fn new_rules_can_be_approved_while_new_fee_settings_wait() {
-    assert_eq!(refusal_of_new_rules(&while_fee_settings_wait().1), None, "the rules must wait");
+    let (net, mut chain) = while_fee_settings_wait(7);
+    chain.know_rules(Rules::of_version(5));
+    let fees_due_at = chain.incoming_amendment().unwrap().due_at;
+    let refusal = |chain: &Chain, amendment| chain.sign_amendment(&device(0), amendment).err();
+    assert_eq!(refusal(&chain, Amendment { number: 2, ..OF_FEES }), Some(RequestError::StaleApproval));
+
+    approve(&net, &mut chain, OF_NEXT_RULES, &everyone());
+    for third in [OF_FEES, Amendment { change: Amended::Rules(6), ..OF_RULES }] {
+        assert_eq!(refusal(&chain, Amendment { number: 3, ..third }), Some(RequestError::StaleApproval));
+    }
+    net.grow(&mut chain, run(0, 20));
+    assert_eq!(chain.rules(), Rules::of_version(5));
+
+    // The fee settings keep their own notice, and still hold later ones back.
+    while chain.params_at(Height::MAX).fee_cap != FEES.fee_cap {
+        assert!(chain.tip_header().slot < fees_due_at);
+        assert_eq!(chain.incoming_amendment().map(|it| it.amendment), Some(OF_FEES));
+        assert_eq!(refusal(&chain, Amendment { number: 3, ..OF_FEES }), Some(RequestError::StaleApproval));
+        net.grow(&mut chain, [0]);
+    }
+    assert!(chain.tip_header().slot >= fees_due_at && chain.incoming_amendment().is_none());
 }
 
 #[test]
-fn new_rules_can_be_approved_once_new_fee_settings_are_in_force() {
-    let (net, mut chain) = while_fee_settings_wait();
+fn the_block_that_brings_fee_settings_into_force_can_complete_new_rules() {
+    let net = Network::with(Genesis { version: 7, ..Setup::default().genesis() });
+    let mut chain = net.chain();
+    approve(&net, &mut chain, OF_FEES, &everyone());
+    net.grow(&mut chain, run(0, 9).chain(run(1, 5)).chain(run(2, 3)).chain(run(3, 2)));
+
+    approve(&net, &mut chain, OF_NEXT_RULES, &everyone());
+    let heights = Vec::from_iter(chain.amendments().map(|it| (it.due_height.0, it.in_force_at)));
+    assert_eq!(heights, [(21, Some(Height(21))), (41, None)]);
+}
+
+#[test]
+fn under_version_3_new_rules_can_be_approved_only_once_new_fee_settings_are_in_force() {
+    let (net, mut chain) = while_fee_settings_wait(6);
 
     while chain.params_at(chain.tip().height.next()).fee_cap != FEES.fee_cap {
-        // Every release must agree on this until a version of the rules changes it.
+        // Release 0.4.0 would call the block invalid.
         assert_eq!(refusal_of_new_rules(&chain), Some(RequestError::StaleApproval));
         assert!(chain.tip().height < Height(200), "the settings never come into force");
         net.grow(&mut chain, [0]);

@@ -209,10 +209,11 @@ async fn retract(node: &Client, cookie: &Cookie, output: Output) -> anyhow::Resu
 
 /// The settings that the next amendment would replace.
 fn coming_fees(all: &Amendments) -> FeeSettings {
-    match all.approved.last().map(|it| it.amendment.change) {
-        Some(AmendedPart::Fees(fees)) => fees,
-        _ => all.fees,
-    }
+    let fees = |it: &ApprovedAmendment| match it.amendment.change {
+        AmendedPart::Fees(fees) => Some(fees),
+        AmendedPart::Rules(_) => None,
+    };
+    all.approved.iter().rev().find_map(fees).unwrap_or(all.fees)
 }
 
 fn settings(
@@ -262,7 +263,13 @@ fn describe(
         "needs",
         format!("{devices} devices and {weight} of the weight, by height {}", last_height.0),
     ));
-    if let Some(earlier) = all.approved.last().filter(|it| it.in_force_at.is_none()) {
+    let overtakes = |earlier| {
+        matches!((change, earlier), (AmendedPart::Rules(_), AmendedPart::Fees(_)))
+            && chain::Rules::of_version(all.rules).lets_rules_overtake_fees()
+    };
+    for earlier in
+        all.approved.iter().filter(|it| it.in_force_at.is_none() && !overtakes(it.amendment.change))
+    {
         rows.push(("waits for", format!("amendment {} to come into force", earlier.amendment.number)));
     }
     rows
