@@ -50,7 +50,20 @@ So with every miner hostile, the chosen rule is as bad as the higher `free_backl
 We then ran three rules on real processes: five devices, one producer and a follower at 200× speed, on a busy machine. Twenty accounts sent the withdrawals, one of them over a third. Basalt made a block after every 20 of Larkspur's,
 or at random at the peak. The higher `free_backlog` was release 0.4.0 with that setting in genesis, and its amendment was never written. Each figure is one run, in which every withdrawal was paid once and in order.
 
-REAL
+| | Version 3 | A `free_backlog` of 24,000 | In steps | Limit |
+|---|---|---|---|---|
+| 50,000 at an idle baton: blocks, and empty ones | 28, 10 | 16, 0 | 17, 0 | 16, 0 |
+| Their mean wait from submission, in blocks | 12.3 | 8.4 | 8.9 | 8.3 |
+| Their mean fee, over the plain one | 1.51 | 1.31 | 1.69 | 1 |
+| A flood at a moving baton: the mean payout of 12 | 2,000 | 3,219 | 3,216 | 3,219 |
+| The jump at an idle baton: let in, and BTC lost | 12,001, 5.55 | 28,001, 12.96 | 12,038, 5.57 | |
+| The same at a moving baton | 10,937, 5.05 | 26,668, 12.34 | 11,494, 5.32 | |
+| Let into a stalled queue | 12,001 | 28,001 | 12,001 | |
+
+The limit is the count over the 3,219 payments that fit in a payout. The first payout holds only what eight Larkspur blocks have recorded, and whether that reaches 1,715 decides between 16 blocks and 17.
+The loss is what the withdrawals at the old price cost beyond their fees, if all are paid at the new one. We raised the daily limit for that, which would otherwise have stopped the payouts at 5 BTC.
+
+A network that 0.4.0 founded paid 16,000 with three of its eight nodes upgraded, in eight blocks with two empty, as before. After the amendment it paid 24,000 in eight with none empty, and the audit passed.
 
 ## What it costs
 
