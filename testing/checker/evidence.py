@@ -73,6 +73,7 @@ class Evidence:
         self.history = lines(at / "history.jsonl") or []
         scenario = json.loads((at / "scenario.json").read_text()) if (at / "scenario.json").exists() else {}
         self.estimate_spread = scenario.get("estimate_spread", 0)
+        self.from_release = scenario.get("from_release", False)
         hostile = {node for line in self.history if line.get("do") == "compromise" for node in line["processes"]}
         # The probe outlives the nodes, and another cluster may take over their ports at once.
         stop_ms = next((line["ms"] for line in self.history if line["type"] == "stop"), math.inf)

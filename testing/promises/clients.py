@@ -462,10 +462,11 @@ class WalletUser(Client):
             "wallet_run", script=self.script, machine=machine, options=options, node=node.name, code=code, said=str(said)[:300]
         )
         self.said = str(said)
-        # The wallet cannot tell this retry from a second payment, so it names the first, and the user follows that.
+        # The wallet cannot tell this retry from a second payment, so it names the first, and the user follows that. `wallet_once` judges it.
         if first := re.search(r"larkspur wallet status (\w{64}) --wait`, after which --new", self.said):
             command = ["wallet", "status", first[1], "--wait", "--key", folder / "wallet.key", "--node", node.url]
             code, said = self.cluster.cli(*command, timeout=patience)
+            self.cluster.log("wallet_followed", script=self.script, id=first[1], node=node.name, code=code, said=said)
         return isinstance(said, dict) and "state" in said
 
 

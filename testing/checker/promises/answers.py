@@ -225,7 +225,8 @@ def is_laggards_halt(run, upgrades, status):
     """A node on the last release stops at the last block of the old rules, and cannot read the payout that then posts the new ones."""
     upgrades = (line for line in upgrades if line["ms"] < status["sent_ms"])
     known, alarms = {5: (2, {"unknown_rules", "baton_lost"}), 6: (3, {"unknown_rules"})}.get(run.genesis["version"], (0, set()))
-    is_old = known > 0 and not any(status["node"] in line["processes"] for line in upgrades)
+    began_old = known > 0 and run.from_release and not status["node"].startswith("follower")
+    is_old = began_old and not any(status["node"] in line["processes"] for line in upgrades)
     last = min((height for height, rules in run.amendments.rules.items() if rules > known), default=0)
     # A node and its separate signer reach that block at different moments, and the status mixes what both say.
     is_due = 0 < last and status["tip"] <= last and run.larkspur[last - 1]["produced_ms"] <= status["ms"]
