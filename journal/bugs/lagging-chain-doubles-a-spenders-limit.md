@@ -1,6 +1,6 @@
 # While the chain's time catches up, a spender takes twice its daily limit
 
-**This is open.** An independent test of the core found it in release 0.4.0.
+An independent test of the core found it in release 0.4.0.
 
 ## How it showed
 
@@ -12,13 +12,11 @@ A spender's hours are counted in slots. After a late start, or an outage of all 
 
 It is the same kind as the notice of an amendment that a lag shortens: a delay that protects money is counted in a time that can run fast.
 
-## What would fix it
+## Fix
 
-- A network with no block could start at the present. That mends the late start, and not the outage.
-- The day could also have to pass in Basalt's blocks, which every header names. That mends both, and the amendment's notice too. It changes the state of a spender and so the snapshots, and a day would be longer whenever Basalt is slow.
+Honest miners record no request of a spender until they have caught up. [The options, the cost and what a hostile miner can still do](../delays-in-a-lag.md) have a file of their own.
 
-We have built neither yet. The guide now says that the 24 hours are the chain's.
+## Tests
 
-## Test
-
-`what_a_spender_takes_after_an_outage_counts_against_its_limit_for_a_whole_day` in the simulation's `clocks.rs` is expected to fail.
+`what_a_spender_takes_after_an_outage_counts_against_its_limit_for_a_whole_day` was expected to fail, and passes with the same assertion. It now has an outage of 110 s, since the request must wait for the lag to end and the simulation would take too long over an hour.
+`a_spender_takes_nothing_and_is_told_why_while_the_chain_is_far_behind` keeps the hour. `while_the_chains_time_lags_a_spenders_request_waits_and_the_owners_does_not` tests the chain alone.

@@ -9,9 +9,9 @@ An independent test of [the fix for a late start](late-start-halves-the-notice.m
 The delay is counted in slots from the block that completes the approvals. Honest nodes sign none while the chain's time lags, but those that they gave earlier stay valid until the next election.
 Slots then come at double speed, so the notice is short by the lag, and by half at most. By reading, a change of device is the same. New rules wait only for a height.
 
-## Why it stays open
+## Why we first left it open
 
-We built no fix. Each of these changes the rules of consensus or does not help.
+We built no fix then. Each of these changes the rules of consensus or does not help.
 
 | Option | Why not |
 |---|---|
@@ -22,4 +22,8 @@ We built no fix. Each of these changes the rules of consensus or does not help.
 
 All the other approvals are public before the outage begins, so the proposal itself is known for the whole week.
 
-`a_device_that_saves_the_last_approval_for_a_lag_does_not_shorten_the_notice` is expected to fail.
+## Fix
+
+We built the first option after all, since it stops every approver that does not mine, and [the last is not sound either](../delays-in-a-lag.md).
+
+`a_device_that_saves_the_last_approval_for_a_lag_does_not_shorten_the_notice` was expected to fail, and passes as it stood. `nor_does_a_miner_that_records_that_approval_itself` keeps the rest as an expected failure.

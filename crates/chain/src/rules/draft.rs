@@ -15,6 +15,8 @@ pub(crate) struct Draft<'a> {
     pub(crate) executor: Executor<'a>,
     /// Where it reports an entry that it has left out.
     pub(crate) imbalance: &'a OnceLock<Imbalance>,
+    /// See [`Chain::set_lagging`](crate::Chain::set_lagging).
+    pub(crate) is_lagging: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -31,6 +33,9 @@ impl<'a> Draft<'a> {
 
     /// See [`Executor::take`].
     pub(crate) fn take(&mut self, waiting: &CheckedRequest) -> Option<Request> {
+        if self.is_lagging && waiting.request().starts_a_delay() {
+            return None;
+        }
         let mut next = self.executor.fork();
         let recorded = next.take(waiting)?;
         let fees: Sats = next.fees().saturating_sub(self.executor.fees());

@@ -37,6 +37,21 @@ impl Reference {
     pub fn key(&self, account: Key) -> ReferenceKey {
         Digest::of("account-reference", &(account, self)).0
     }
+
+    /// Whether it has both small letters and capitals.
+    pub fn is_in_mixed_case(&self) -> bool {
+        self.0.contains(|it: char| it.is_ascii_lowercase())
+            && self.0.contains(|it: char| it.is_ascii_uppercase())
+    }
+
+    /// The reference that stands for all spellings of this one in mixed case. A block that records any of them cancels it.
+    ///
+    /// Nodes keep only hashes of old references, and twenty letters have a million spellings. With this, a client finds every one of
+    /// them by asking for three names: the mark, the spelling in small letters, and that in capitals.
+    #[must_use]
+    pub fn case_mark(&self) -> Self {
+        Self(format!("case-{:.32}", Digest::of("case-mark", &self.0.to_ascii_lowercase())))
+    }
 }
 
 impl TryFrom<String> for Reference {

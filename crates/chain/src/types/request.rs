@@ -281,6 +281,12 @@ impl Request {
         (!self.reference.is_empty()).then(|| self.reference.key(self.account))
     }
 
+    /// The key of the [mark](Reference::case_mark) that a block under `rules` cancels by recording it.
+    pub fn case_mark_key(&self, rules: Rules) -> Option<ReferenceKey> {
+        (rules.marks_mixed_case() && self.reference.is_in_mixed_case() && !self.is_duplicate())
+            .then(|| self.reference.case_mark().key(self.account))
+    }
+
     /// Whether it offers a higher maximum fee than `other`, or the same for longer.
     pub fn outbids(&self, other: &Self) -> bool {
         (self.action.max_fee(), self.last_height()) > (other.action.max_fee(), other.last_height())
@@ -289,6 +295,16 @@ impl Request {
     /// Whether it can be recorded later than `other`, or as late and for a higher fee.
     pub fn outlasts(&self, other: &Self) -> bool {
         (self.last_height(), self.action.max_fee()) > (other.last_height(), other.action.max_fee())
+    }
+
+    /// Whether a time that protects money may count from the slot of its block: a spender's day, or the notice of a new device or
+    /// of new fee settings.
+    pub fn starts_a_delay(&self) -> bool {
+        match self.action {
+            Action::Approve { .. } => true,
+            Action::Amend { amendment, .. } => amendment.rules().is_none(),
+            _ => self.spender.is_some(),
+        }
     }
 
     /// Whether it is an [`Action::Duplicate`].

@@ -177,6 +177,11 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
+    /// Whether a reference in mixed case also uses up its [mark](super::Reference::case_mark).
+    pub fn marks_mixed_case(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
     pub fn requires_annex(self) -> bool {
         self.includes(Self::THIRD)

@@ -272,3 +272,19 @@ fn a_build_that_lacks_the_rules_in_force_stops_whatever_was_amended_after_them()
     let next = net.block(&old.tip_header(), 0, body([]));
     assert_eq!(offer(&net, &mut old, &next), Err(BlockError::UnknownRules(unknown)));
 }
+
+#[test]
+fn while_the_chains_time_lags_only_approvals_of_rules_are_recorded_and_no_other_keeps_a_stamp_out() {
+    let net = Network::default();
+    for (amendment, is_recorded) in [(OF_RULES, true), (OF_FEES, false)] {
+        let mut chain = net.chain();
+        chain.set_lagging(true);
+        approve(&net, &mut chain, amendment, &everyone());
+        assert_eq!(chain.incoming_amendment().is_some(), is_recorded);
+
+        let nonce = chain.account(device(0).key()).nonce;
+        let stamp = chain::Request::sign(net.id(), &device(0), nonce, Action::Stamp { run: 1 });
+        chain.submit(stamp.clone()).unwrap();
+        assert_eq!(last(&net.grow(&mut chain, [0])).body.requests, [stamp]);
+    }
+}

@@ -1,6 +1,6 @@
 //! How a replica follows the clocks, and what it forgets after a pause.
 
-use chain::Peg;
+use chain::{MAX_CLOCK_SKEW, Peg};
 use primitives::{Millis, Now};
 
 use super::Replica;
@@ -25,6 +25,7 @@ impl Replica {
         }
         chain.doubt_clock(now.wall.since(self.clock.believed(now).wall));
         chain.raise_clock(self.clock.floor(now));
+        chain.set_lagging(now.wall.since(self.clock.for_mining(now).wall) > MAX_CLOCK_SKEW);
         if self.was_paused(now) || self.has_clock_jumped(now) {
             self.cx.keys.signer.void_nonces();
         }

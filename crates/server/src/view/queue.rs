@@ -229,7 +229,7 @@ fn waiting(obstacle: Obstacle, account: Option<Key>) -> Waiting {
         Obstacle::Refused(RequestError::InsufficientBalance { .. }) => {
             (WaitingCause::InsufficientBalance, None)
         }
-        Obstacle::Refused(_) => (WaitingCause::Other, None),
+        Obstacle::Refused(_) | Obstacle::Lag => (WaitingCause::Other, None),
         Obstacle::Behind(..) | Obstacle::Gap(_) => (WaitingCause::EarlierRequest, None),
         Obstacle::Duplicate => (WaitingCause::Duplicate, None),
         Obstacle::OwnBlock(_) => (WaitingCause::OwnBlock, None),

@@ -232,6 +232,26 @@ fn even_under_the_first_rules_no_mempool_takes_a_withdrawal_to_the_vault() {
     }
 }
 
+/// So that no honest block competes with a hostile miner's.
+pub(crate) fn rest_the_producers(cluster: &mut Cluster) {
+    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
+    cluster.run_for(Millis(200));
+}
+
+/// Hands `seer` a block that holds `request`, which an honest node might have left out.
+pub(crate) fn mine_with_own_software(cluster: &mut Cluster, seer: HostId, request: &Request) {
+    let (ours, (rig, owner)) = (chain(cluster, seer), cluster.topology().spare_rig());
+    let ticket =
+        ours.lottery().next_win(rig, Hashrate::MAX, ours.tip_header().slot.next()..=Slot::MAX).unwrap();
+    let mut own_software = Chain::open(cluster.genesis().clone(), store::MemoryStore::shared()).unwrap();
+    let peg = cluster.replica(seer).unwrap().custody().peg();
+    ours.blocks_from(Height(1)).for_each(|it| _ = own_software.add_block(it, Network::LATE, peg).unwrap());
+    own_software.submit(request.clone()).unwrap();
+    let block = own_software.build_block(ticket, cluster.genesis().advertised[0], &owner, peg).unwrap();
+    assert_eq!(block.body.requests, std::slice::from_ref(request));
+    cluster.call(seer, |replica, now| replica.submit_block(block, now).unwrap());
+}
+
 #[test]
 fn under_the_second_rules_no_miner_gets_a_withdrawal_to_a_new_address_of_the_vault_saved() {
     let mut trial = busy_network(Topology::default());
@@ -242,23 +262,14 @@ fn under_the_second_rules_no_miner_gets_a_withdrawal_to_a_new_address_of_the_vau
     let before = chain(cluster, seer).office().epoch();
     crate::run_until(cluster, |cluster| chain(cluster, seer).office().epoch() > before);
 
-    // No honest block competes with the miner's.
-    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
-    cluster.run_for(Millis(200));
-    let (ours, (rig, owner)) = (chain(cluster, seer), cluster.topology().spare_rig());
+    rest_the_producers(cluster);
+    let ours = chain(cluster, seer);
     let (parent, network) = (ours.tip_header(), ours.network());
     assert!(parent.holder < ours.office().epoch());
     let vault = vault::testing::derived(&ours.office().signers).script_pubkey().to_owned();
     let nonce = ours.account(account(0).key()).nonce;
     let request = Request::withdraw(network, &account(0), nonce, vault, Sats(50_000));
-    let ticket = ours.lottery().next_win(rig, Hashrate::MAX, parent.slot.next()..=Slot::MAX).unwrap();
-    let mut own_software = Chain::open(cluster.genesis().clone(), store::MemoryStore::shared()).unwrap();
-    let peg = cluster.replica(seer).unwrap().custody().peg();
-    ours.blocks_from(Height(1)).for_each(|it| _ = own_software.add_block(it, Network::LATE, peg).unwrap());
-    own_software.submit(request.clone()).unwrap();
-    let block = own_software.build_block(ticket, cluster.genesis().advertised[0], &owner, peg).unwrap();
-    assert_eq!(block.body.requests, std::slice::from_ref(&request));
-    cluster.call(seer, |replica, now| replica.submit_block(block, now).unwrap());
+    mine_with_own_software(cluster, seer, &request);
     cluster.run_for(seconds(1));
     cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::from_share(0.25)), None));
 
@@ -295,10 +306,25 @@ fn approvals_wait_while_the_chains_time_lags_so_that_the_whole_delay_is_public()
     trial.finish().unwrap();
 }
 
-/// The honest approvals are recorded before the lag, and lack one device.
+#[test]
+fn a_device_that_saves_the_last_approval_for_a_lag_does_not_shorten_the_notice() {
+    expect_the_whole_notice(|cluster, host, last| {
+        _ = cluster.call(host, |replica, _| replica.submit(last)).unwrap().unwrap()
+    });
+}
+
+/// No node can tell later when a block was made, so only its own miner can keep an approval out of one that lags.
 #[test]
 #[should_panic(expected = "the notice is short")]
-fn a_device_that_saves_the_last_approval_for_a_lag_does_not_shorten_the_notice() {
+fn nor_does_a_miner_that_records_that_approval_itself() {
+    expect_the_whole_notice(|cluster, host, last| {
+        rest_the_producers(cluster);
+        mine_with_own_software(cluster, host, &last);
+    });
+}
+
+/// The honest approvals are recorded before the lag, and lack one device. Its approval then goes to `send`.
+fn expect_the_whole_notice(send: fn(&mut Cluster, HostId, Request)) {
     let mut trial = busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() });
     let cluster = &mut trial.cluster;
     let amendment = of_fees(cluster, |it| it.fee_cap = FeeRate::from_sat_per_vb(3_000));
@@ -319,7 +345,8 @@ fn a_device_that_saves_the_last_approval_for_a_lag_does_not_shorten_the_notice()
     crate::run_until(cluster, |cluster| cluster.is_ready(host));
 
     let last = chain(cluster, host).sign_amendment(&chain::testing::device(hostile), amendment).unwrap();
-    let sent_at = cluster.call(host, |replica, now| replica.submit(last).map(|_| now.wall)).unwrap().unwrap();
+    let sent_at = cluster.call(host, |_, now| now.wall).unwrap();
+    send(cluster, host, last);
     crate::run_until(cluster, |cluster| approved(cluster) == 1);
 
     let (chain, genesis) = (chain(cluster, host), chain(cluster, host).genesis());
