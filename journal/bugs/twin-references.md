@@ -31,3 +31,20 @@ A new reference takes three lookups for one word and up to 29 for three, and a p
 It now tries three casings of each of up to three words, pads any number, and reads the account's newest 100 requests for a single payment too. The test is `each_usual_spelling_is_asked_for_by_name`.
 That list needs Basalt, and a payment must not, so the wallet waits only four seconds for it.
 Only a chain that compared references without their case could find every spelling.
+
+## Two kinds were left
+
+A last review listed them: a spelling such as `PayPal-7`, and a date that a spreadsheet had rewritten under `--exact-references`. Both were found only at a node with the index, and only among the newest requests.
+The cause was the same. The wallet took "I could not look" for "there is none".
+
+Letter case now leaves [a mark on the chain](../marks-of-letter-case.md). That does not work for dates, since consensus would need a model of spreadsheets, and a mark for every recipient and amount would double the list and refuse each salary.
+So a new reference that looks like a spreadsheet's work is signed only after a search of all the account's payments. The wallet reads the whole index, or else all blocks, and refuses the row at a node that has pruned some.
+We did not remove the flag, which would also have ended it. A list of dates that release 0.4.0 has half paid could then not be finished.
+
+The comparison guessed too much as well. It wanted a part in common, so it missed `02-Sep` for `SEPT2`, and it took `1/5/2027` for the next after `01/05/27`. Any change of layout now counts, and a year is the same with or without its century.
+
+**Cost.** Only files with such references pay it. Without the index, each run reads the chain at the node's rate limit of 2,000 blocks a second, which we computed and did not run on a long chain. An account that changes the layout of its dates is refused for a payment that it has made before.
+
+**What is left.** A date can become a plain number such as `46390`, which is also an ordinary invoice number. It gets the whole search only if the second run has the flag too. A rewriting that keeps the layout and changes the parts, such as `Okt-15` to `Oct-15`, cannot be told from the next of a series.
+
+`a_date_that_a_spreadsheet_has_rewritten_is_not_paid_again_at_a_node_without_the_index` was expected to fail, and now passes with two more spellings. `a_date_that_has_become_a_plain_number_is_not_paid_again_by_a_run_without_the_flag` and `nor_is_an_unusual_spelling_from_before_version_4` are expected to fail.

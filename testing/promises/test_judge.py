@@ -18,9 +18,11 @@ from checks import CHECKS
 from checks.answers import events
 from checks.customers import _undone_entries
 from checks.finality import cold_devices_wait
+from checks.payments import _followed_runs
 from checks.recycles import _signed_in_office, _spans_without_quorum, sweeps_whole
 from cluster import Cluster
 from parts import LANES, PARTS
+from reader.references import Use, reference_errors
 
 HERE = Path(__file__).parent
 TOP = HERE.parent.parent
@@ -38,6 +40,27 @@ class UndoneEntries(unittest.TestCase):
             return all(ok for ok, _ in _undone_entries(record, "a", 6))
 
         self.assertEqual([holds([block], [entry]), holds([block], []), holds([], [entry])], [True, False, False])
+
+
+class FollowedRuns(unittest.TestCase):
+    def test_a_refused_retry_counts_only_if_it_names_its_own_payment_and_that_is_shown_as_paid(self):
+        def holds(runs=2, id="own", code=0, **said):
+            followed = SimpleNamespace(script="aa", id=id, code=code, said={"id": id, "state": "paid"} | said)
+            lines = {"wallet_run": [SimpleNamespace(script="aa")] * runs, "wallet_followed": [followed]}
+            requests = {"own": SimpleNamespace(script="aa"), "other": SimpleNamespace(script="bb")}
+            return all(ok for ok, _ in _followed_runs(SimpleNamespace(lines=lines, ledger=SimpleNamespace(requests=requests))))
+
+        self.assertTrue(holds() and holds(code=-9))
+        for wrong in {"runs": 1}, {"id": "other"}, {"id": "unrecorded"}, {"code": 1}, {"state": "submitted"}:
+            self.assertFalse(holds(**wrong), wrong)
+
+
+class CaseMarks(unittest.TestCase):
+    def test_from_version_4_on_a_reference_in_mixed_case_uses_up_its_mark(self):
+        mark = re.search(r"`PayPal-7` is `(case-\w+)`", (TOP / "docs/formats.md").read_text())[1]
+        for first, rules, is_used in ("PayPal-7", 4, True), ("PayPal-7", 3, False), ("paypal-7", 4, False):
+            uses = [Use("id", "cancel", "account", reference, 9, 1, True, rules) for reference in (first, mark)]
+            self.assertEqual(any(error for _, error in reference_errors(uses)), is_used)
 
 
 class ExitCode(unittest.TestCase):

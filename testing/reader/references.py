@@ -3,9 +3,13 @@
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from .encoding import digest, le
+
+FIRST_RULES_WITH_MARKS = 4
+
 
 class Use(NamedTuple):
-    """A recorded request, with its block's height and whether that block has the extension."""
+    """A recorded request, with its block's height, whether that block has the extension, and the version of its rules."""
 
     id: str
     kind: str
@@ -14,6 +18,11 @@ class Use(NamedTuple):
     last_height: int | None
     height: int
     extended: bool
+    rules: int
+
+
+def case_mark(reference: str) -> str:
+    return "case-" + digest("case-mark", le(len(reference), 4) + reference.lower().encode()).hex()[:32]
 
 
 def reference_errors(chain: Iterable[Use]) -> Iterator[tuple[Use, str | None]]:
@@ -23,6 +32,9 @@ def reference_errors(chain: Iterable[Use]) -> Iterator[tuple[Use, str | None]]:
         if use.reference or use.last_height is not None or use.kind == "duplicate":
             yield use, broken_rule(use, (use.account, use.reference) in used)
             used.add((use.account, use.reference))
+        text = use.reference or ""
+        if use.rules >= FIRST_RULES_WITH_MARKS and use.kind != "duplicate" and text.lower() != text != text.upper():
+            used.add((use.account, case_mark(text)))
 
 
 def broken_rule(use: Use, is_repeat: bool) -> str | None:

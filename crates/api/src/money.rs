@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Script, ScriptBuf};
 use chain::Tariff;
-use primitives::{BasaltHeight, Epoch, FeeRate, Key, RequestId, Sats};
+use primitives::{BasaltHeight, Bech32Key, Epoch, FeeRate, Key, RequestId, Sats};
 use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
@@ -43,6 +43,10 @@ pub struct Account {
     pub held_up: bool,
     /// What holds them up.
     pub hold: Option<Hold>,
+    /// Another account for which its key has signed as a spender. A client that was told no account should then sign nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub spends_for: Option<Bech32Key>,
 }
 
 /// The nonce behind which an account's later ones wait. Named requests do not wait for it.

@@ -3,22 +3,16 @@
 //! Such a key also has an account of its own, with references of its own. A command that named no account would pay a row again
 //! from that, or cancel a reference there and leave the real one to be paid.
 
-use std::collections::BTreeSet;
 use std::fs;
 
-use api::{EntryKind, PageQuery};
-use primitives::{Bech32Key, Key, Sats};
+use primitives::{Bech32Key, Key};
 
 use crate::Wallet;
-use crate::calls::briefly;
 use crate::files::text_if_there;
 use crate::outbox::folder_of;
 use crate::output::advise;
 
 const NOTE: &str = "spender of ";
-/// Every payment that names no account pays for these calls.
-const NEWEST_ENTRIES: usize = 50;
-const NEWEST_SENDERS: usize = 3;
 
 impl Wallet {
     /// The note goes into the key file, so that a copy has it, and beside that, since the file may be read-only or deployed afresh.
@@ -62,26 +56,7 @@ impl Wallet {
         if let Some(entry) = entries.values().find(|it| it.request.spender == Some(key)) {
             return Ok(Some(entry.request.account));
         }
-        // No route leads from a spender to its account, but that is where its money comes from. Only a node with the index shows it.
-        self.own_account().await?;
-        let page = PageQuery { from: None, limit: Some(NEWEST_ENTRIES) };
-        let history = briefly(async || self.node.account_history(key, page).await).await;
-        let history = history.map(|it| it.items).unwrap_or_default();
-        let transfers = history.iter().filter(|it| it.kind == EntryKind::Transfer && it.account.0 != key);
-        if let Some(own) = transfers.clone().find(|it| it.signer == Some(Bech32Key(key))) {
-            return Ok(Some(own.account.0));
-        }
-        for account in BTreeSet::from_iter(transfers.map(|it| it.account.0).take(NEWEST_SENDERS)) {
-            // Any stranger can appoint the key, so only its own signatures count.
-            if self
-                .spender(account, key)
-                .await?
-                .is_some_and(|it| it.spent > Sats::ZERO || !it.revoked && it.available < it.daily_limit)
-            {
-                return Ok(Some(account));
-            }
-        }
-        Ok(None)
+        Ok(self.own_account().await?.spends_for.map(|it| it.0))
     }
 
     /// The outbox goes by the key file's name, so it can hold the notes of a key that was there before.

@@ -14,8 +14,9 @@ REFUSALS = {"used": "reference_used", "late": "expired"}
 def one_request_for_each_reference(run: Evidence) -> Generator[tuple[str, str], None, str]:
     """The lab founds its networks with the extension."""
     uses = [
-        Use(each["id"], each["kind"], each["account"], each.get("reference"), each.get("last_height"), block["height"], extended=True)
+        Use(each["id"], each["kind"], each["account"], each.get("reference"), each.get("last_height"), block["height"], True, rules)
         for block in run.larkspur
+        for rules in [max(version for since, version in run.amendments.rules.items() if since < block["height"])]
         for each in block["references"]
     ]
     for use, error in reference_errors(uses):

@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter, defaultdict
+from signal import SIGKILL
 
 from basalt_format import SEATS, THRESHOLD, needed, policy_leaf, weight_of
 from encoding import unhex
@@ -166,8 +167,9 @@ def one_per_nonce(record):
 
 def one_per_reference(record):
     uses = (
-        Use(each.id, each.kind, each.account, each.reference, each.last_height, block.height, block.extension is not None)
+        Use(each.id, each.kind, each.account, each.reference, each.last_height, block.height, block.extension is not None, rules)
         for block in record.blocks
+        for rules in [block.annex.rules if block.annex else 0]
         for each in block.requests
     )
     for use, error in reference_errors(uses):
@@ -209,3 +211,17 @@ def wallet_once(record):
             len(paid) == 1 and each.amount in (paid[0], None),
             f"the wallet's withdrawal of {each.amount or 'all'} sat to {each.script} was paid as {paid}, {record.when(each.t)}",
         )
+    yield from _followed_runs(record)
+
+
+def _followed_runs(record):
+    """The wallet may refuse `--new` only in a retry, and must name that very payment. Whoever follows it is told nothing but `paid`."""
+    runs = Counter(each.script for each in record.lines["wallet_run"])
+    refusals = Counter(each.script for each in record.lines["wallet_followed"])
+    for each in record.lines["wallet_followed"]:
+        request = record.ledger.requests.get(each.id)
+        ok = runs[each.script] > refusals[each.script] and request is not None and request.script == each.script
+        if isinstance(each.said, dict) and "state" in each.said:
+            # It may have been killed after its last word.
+            ok = ok and (each.said["id"], each.said["state"]) == (each.id, "paid") and each.code in (0, -SIGKILL)
+        yield ok, f"a retry for {each.script} was referred to {each.id}, whose status ended with {each.code}: {each.said}"

@@ -49,7 +49,8 @@ impl Chain {
             None => (base, self.references.up_to(base.height)),
         };
         for block in unread.into_iter().filter_map(|id| tables::required(&*self.store, &BLOCKS, id)) {
-            block.body.requests.iter().for_each(|request| used.insert(request));
+            let rules = block.body.named_rules().unwrap_or_default();
+            block.body.requests.iter().for_each(|request| used.insert(request, rules));
         }
         self.side_references = Some(SideReferences { block, fork, used: used.clone() });
         used

@@ -7,6 +7,9 @@ use primitives::{Key, Sats};
 use super::Chain;
 use crate::types::{RequestError, Spender};
 
+/// How many of the accounts that have appointed a key are looked at. Strangers can add any number, but none ahead of those for which it has spent.
+const MOST_APPOINTERS: usize = 32;
+
 /// Where a spender stands for the next block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Allowance {
@@ -31,6 +34,16 @@ impl Chain {
     /// One of them.
     pub fn spender(&self, account: Key, key: Key) -> Option<Allowance> {
         self.allowances(account, key..=key).next()
+    }
+
+    /// An account for which `key` has signed a request that is recorded or waits here. An appointment alone is not enough, since anyone can make one.
+    pub fn spends_for(&self, key: Key) -> Option<Key> {
+        let rows =
+            self.tip_state.appointers.range((key, false, Key([0; 32]))..=(key, true, Key([u8::MAX; 32])));
+        rows.take(MOST_APPOINTERS).map(|&(_, _, account)| account).find(|&account| {
+            self.tip_state.spenders.get(&(account, key)).is_some_and(Spender::has_spent)
+                || self.pending_of(account).any(|it| it.spender == Some(key))
+        })
     }
 
     fn allowances(&self, account: Key, keys: RangeInclusive<Key>) -> impl Iterator<Item = Allowance> {

@@ -111,6 +111,7 @@ impl Cut {
             advances,
             watched,
             spenders,
+            appointers: _,
             mined,
             unamended: _,
         } = &self.state;

@@ -1,6 +1,7 @@
 //! The list of every reference that sealed blocks have used. It is all that a node needs of old blocks in order to pay no reference twice.
 //!
-//! Each request with a reference adds an entry, unless it is recorded as a duplicate. So the list follows from the blocks alone, and only grows.
+//! Each request with a reference adds an entry, unless it is recorded as a duplicate. One in mixed case adds a second, for its
+//! [mark](crate::Reference::case_mark). So the list follows from the blocks alone, and only grows.
 //! The store keeps it in runs that never change, each of which is one chunk of every later snapshot. The newest entries wait in rows.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -93,7 +94,9 @@ pub fn entry_of(request: &Request) -> Option<RunEntry> {
 }
 
 pub(crate) fn entries_of(block: &Block) -> Vec<RunEntry> {
-    block.body.requests.iter().filter_map(entry_of).collect()
+    let rules = block.body.named_rules().unwrap_or_default();
+    let mark_of = |request: &Request| Some([half(request.case_mark_key(rules)?), CANCELLED]);
+    block.body.requests.iter().flat_map(|it| entry_of(it).into_iter().chain(mark_of(it))).collect()
 }
 
 pub(crate) fn tail(store: &dyn Store) -> Vec<RunEntry> {

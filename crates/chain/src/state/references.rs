@@ -63,8 +63,9 @@ impl UsedReferences {
         uses
     }
 
-    pub(crate) fn insert(&mut self, request: &Request) {
-        self.own.extend(request.reference_key());
+    /// `rules` are those of the block that records it.
+    pub(crate) fn insert(&mut self, request: &Request, rules: Rules) {
+        self.own.extend(request.reference_key().into_iter().chain(request.case_mark_key(rules)));
     }
 
     /// The same, for judging only the block that has been [searched for](Searched::for_block).

@@ -33,6 +33,11 @@ impl Spender {
         self.spent.iter().take(HOURS - self.hours_until(slot)).copied().sum()
     }
 
+    /// Whether a block has ever recorded a request of its own. Each costs a fee, and the newest hour is never forgotten.
+    pub(crate) fn has_spent(&self) -> bool {
+        self.spent[0] > Sats::ZERO
+    }
+
     /// What it may still take at `slot`.
     pub fn left(&self, slot: Slot) -> Sats {
         self.daily_limit.saturating_sub(self.spent(slot))

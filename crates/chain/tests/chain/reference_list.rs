@@ -131,6 +131,38 @@ fn a_seal_that_fills_a_run_leaves_each_reference_as_used_and_as_final_as_its_blo
 }
 
 #[test]
+fn from_version_4_on_a_reference_in_mixed_case_cancels_its_mark_on_every_branch_and_in_the_list() {
+    // As docs/formats.md gives it.
+    let mark = "case-5f03ccfb986dd93dce856cdb4652d407";
+    for (version, is_marked) in [(6, false), (7, true)] {
+        let (net, store) = (network(version), MemoryStore::shared());
+        let mut chain = net.open(store.clone());
+        let [mixed, small, of_mark] =
+            ["PayPal-7", "rent", mark].map(|it| sign(&net, NAMED, it, withdraw(9_000)));
+        let body = |requests: &[&Request]| Body {
+            requests: requests.iter().copied().cloned().collect(),
+            ..Body::under(chain.rules())
+        };
+        let (both, first, second) = (body(&[&mixed, &of_mark]), body(&[&mixed]), body(&[&of_mark]));
+        let is_refused = |chain: &mut Chain, block| crate::offer(&net, chain, &block).is_err();
+        let start = chain.tip_header();
+        [&mixed, &small].into_iter().for_each(|it| _ = chain.submit(it.clone()).unwrap());
+        net.grow(&mut chain, [0, 0, 0]);
+
+        let rival = net.block(&start, 1, first);
+        assert!(!is_refused(&mut chain, rival.clone()));
+        assert_eq!(is_refused(&mut chain, net.block(&rival.header, 1, second)), is_marked);
+        assert_eq!(is_refused(&mut chain, net.block(&start, 2, both)), is_marked);
+        assert_eq!(chain.records_reference(account(0).key(), &of_mark.reference), is_marked);
+
+        seal_epoch(&net, &mut chain);
+        let marks = is_marked.then(|| [entry(&of_mark)[0], [0; 16]]);
+        let entries = Vec::from_iter([entry(&mixed)].into_iter().chain(marks).chain([entry(&small)]));
+        assert_eq!(list::part(&*store, Height(EPOCH)).unwrap().0, part_of(&entries));
+    }
+}
+
+#[test]
 fn before_version_3_a_key_that_only_begins_like_a_used_one_is_new() {
     let net = network(chain::OLDEST_CHAIN_VERSION);
     let rent = sign(&net, NAMED, "rent", withdraw(9_000));

@@ -94,6 +94,47 @@ fn a_spender_pays_from_the_accounts_balance_up_to_its_limit_with_every_fee_count
 }
 
 #[test]
+fn a_key_is_known_as_a_spender_from_its_first_signature_on_however_many_strangers_appoint_it() {
+    let (net, store) = (network(1_000), MemoryStore::shared());
+    let (mut chain, key) = (net.open(store.clone()), hot(0).key());
+    chain.submit(appoint(&net, 0, 0, LIMIT)).unwrap();
+    mine(&net, &mut chain);
+    assert_eq!(chain.spends_for(key), None);
+
+    chain.submit(by(&net, 0, "first", Action::Cancel)).unwrap();
+    assert_eq!(chain.spends_for(key), Some(cold()));
+
+    let strangers = || (1..100).map(hot);
+    for (number, it) in strangers().enumerate() {
+        let gift = Action::Transfer { to: it.key(), amount: Sats(10_000) };
+        chain.submit(sign(&net, NAMED, &number.to_string(), gift)).unwrap();
+    }
+    mine(&net, &mut chain);
+    for it in strangers() {
+        let appointment = Action::Appoint { spender: key, daily_limit: Sats(LIMIT) };
+        chain.submit(Request::sign(net.id(), &it, 0, appointment)).unwrap();
+    }
+    assert_eq!(mine_after(&net, &mut chain, 3 * DAY_SLOTS).len(), 99);
+    seal_tip(&net, &mut chain);
+    assert_eq!([chain.spends_for(key), net.open(store).spends_for(key)], [Some(cold()); 2]);
+}
+
+#[test]
+fn while_the_chains_time_lags_a_spenders_request_waits_and_the_owners_does_not() {
+    let net = network(1_000);
+    let mut chain = appointed(&net, LIMIT);
+    let (delegated, own) = (by(&net, 0, "a", transfer(9_000)), sign(&net, NAMED, "b", transfer(9_000)));
+    [&delegated, &own].into_iter().for_each(|it| _ = chain.submit(it.clone()).unwrap());
+
+    chain.set_lagging(true);
+    assert_eq!([delegated.id(), own.id()].map(|it| chain.obstacle(it)), [Some(Obstacle::Lag), None]);
+    assert_eq!(mine(&net, &mut chain), [own]);
+
+    chain.set_lagging(false);
+    assert_eq!(mine(&net, &mut chain), [delegated]);
+}
+
+#[test]
 fn what_was_spent_counts_for_a_whole_day_and_a_new_limit_does_not_forget_it() {
     let net = network(1_000);
     let mut chain = appointed(&net, LIMIT);

@@ -109,6 +109,13 @@ async fn expect_no_false_advice(network: &Network, user: &tempfile::TempDir, new
     ] {
         expect(&run(network, PRUNER, user, words).await, succeeds, said);
     }
+    // They have also cancelled `PayPal-7`, and may have paid any date.
+    for (reference, why) in [("paypal-7", "letter case"), ("2027/01/03", "has pruned")] {
+        let list = format!("reference,address,amount\n{reference},{RECIPIENT},100000 sat\n");
+        std::fs::write(user.path().join("twin.csv"), list).unwrap();
+        let pay = "wallet pay twin.csv --total 100000sat --yes --exact-references";
+        expect(&run(network, PRUNER, user, pay).await, false, why);
+    }
 }
 
 /// A block that the node has kept shows where that nonce went, so no deleted one can record the withdrawal.
@@ -142,6 +149,7 @@ async fn a_node_that_prunes_says_so_on_every_route_and_still_serves_a_wallet() {
     expect(&run(&network, ARCHIVE, &user, "wallet deposit --faucet 0.1btc").await, true, "saved");
     expect(&run(&network, ARCHIVE, &user, &pay("rent")).await, true, "paid");
     expect(&run(&network, ARCHIVE, &user, "wallet cancel --reference tax --wait").await, true, "");
+    expect(&run(&network, ARCHIVE, &user, "wallet cancel --reference PayPal-7 --wait").await, true, "");
     let new = format!("wallet withdraw 70000sat {RECIPIENT} --new");
     expect(&run(&network, ARCHIVE, &user, &new).await, true, "");
     for (file, references) in [("paid", "gas rent"), ("cancelled", "tax")] {

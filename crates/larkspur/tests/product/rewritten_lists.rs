@@ -159,7 +159,6 @@ async fn no_flag_and_no_command_uses_the_twin_of_a_used_reference() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it paid that row again")]
 async fn a_date_that_a_spreadsheet_has_rewritten_is_not_paid_again_at_a_node_without_the_index() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
@@ -167,10 +166,74 @@ async fn a_date_that_a_spreadsheet_has_rewritten_is_not_paid_again_at_a_node_wit
     write_list(&network, ["JAN-03"]);
     wallet(&network, pay).await.unwrap();
 
-    write_list(&network, ["2027/01/03"]);
-
     let elsewhere = format!("{pay} --key restored.key --node {}", network.url("device-2"));
-    wallet(&network, &elsewhere).await.expect_err("it paid that row again");
+    for rewritten in ["2027/01/03", "03-Jan", "46390"] {
+        write_list(&network, [rewritten]);
+        let refusal = wallet(&network, &elsewhere).await.expect_err("it paid that row again");
+        assert!(refusal.message.contains("of JAN-03"), "{refusal:?}");
+    }
+
+    write_list(&network, ["FEB-03"]);
+    wallet(&network, &elsewhere).await.expect("the next of a series is another payment");
+    assert_eq!(withdrawals_made(&network).await, 2);
+}
+
+/// Pays `old` under the flag, and then offers `new` without it on another machine.
+async fn expect_a_refusal(network: Network, old: &str, new: &str) {
+    restore_elsewhere(&network).await;
+    write_list(&network, [old]);
+    wallet(&network, "pay list.csv --total=# --yes --wait --exact-references").await.unwrap();
+
+    write_list(&network, [new]);
+
+    wallet(&network, "pay list.csv --total=# --yes --key restored.key")
+        .await
+        .expect_err("it paid that row again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it paid that row again")]
+async fn a_date_that_has_become_a_plain_number_is_not_paid_again_by_a_run_without_the_flag() {
+    expect_a_refusal(Network::running().await, "JAN-03", "46390").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it paid that row again")]
+async fn nor_is_an_unusual_spelling_from_before_version_4() {
+    expect_a_refusal(Network::released().await.started().await, "PayPal-7", "paypal-7").await;
+}
+
+#[tokio::test]
+async fn no_other_letter_case_of_a_paid_or_waiting_reference_is_used_at_a_node_without_the_index() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    write_list(&network, ["PayPal-7", "pi_3MtwBwLkdIwHu7ix"]);
+    wallet(&network, "pay list.csv --total=# --yes --wait").await.unwrap();
+    // A single payment reads too few of the newest requests to meet the one that it repeats.
+    write_list(&network, (0..300).map(|it| format!("eBay-{it}")));
+    wallet(&network, "pay list.csv --total=# --yes --max-fee 1sat").await.unwrap();
+
+    let waiting = (0..300).step_by(50).map(|it| format!("ebay-{it}"));
+    for twin in ["paypal-7", "PAYPAL-7", "PayPAL-7", "pi_3mtwbwlkdiwhu7ix"]
+        .map(String::from)
+        .into_iter()
+        .chain(waiting)
+    {
+        write_list(&network, [&twin]);
+        let one = format!("--reference {twin}");
+        for command in [
+            "pay list.csv --total=# --yes".into(),
+            format!("withdraw 10000sat @ {one}"),
+            format!("cancel {one}"),
+        ] {
+            let refusal = wallet(&network, &format!("{command} --key restored.key")).await.expect_err(&twin);
+            assert!(refusal.message.contains("letter case"), "{refusal:?}");
+        }
+    }
+
+    write_list(&network, ["PayPal-7", "PayPal-8"]);
+    wallet(&network, "pay list.csv --total=# --yes --wait --key restored.key").await.unwrap();
+    assert_eq!(withdrawals_made(&network).await, 3);
 }
 
 #[tokio::test]

@@ -363,7 +363,6 @@ async fn a_key_that_has_signed_for_an_account_signs_nothing_until_one_is_named()
     assert!(making.env("LARKSPUR_ACCOUNT", exchange.account.to_string()).output().unwrap().status.success());
     write_list(network, 0..1, "");
 
-    // Only the first node has the index.
     for (key, node) in
         [("hot", "device-2"), ("copy", "device-2"), ("next", "device-2"), ("unused", "device-1")]
     {
@@ -385,7 +384,6 @@ async fn a_key_that_has_signed_for_an_account_signs_nothing_until_one_is_named()
 }
 
 #[tokio::test]
-#[should_panic(expected = "it signed for its own account")]
 async fn a_copy_of_a_spenders_key_that_lacks_the_note_signs_nothing_at_a_node_without_the_index() {
     let exchange = Exchange::new().await;
     let (network, hot) = (&exchange.network, exchange.new_key("hot").await);
@@ -393,10 +391,33 @@ async fn a_copy_of_a_spenders_key_that_lacks_the_note_signs_nothing_at_a_node_wi
     fs::copy(network.path("hot.key"), network.path("unused.key")).unwrap();
     exchange.run(&format!("transfer 90000sat {hot} --reference float --wait --key hot.key")).await.unwrap();
 
-    let command =
-        format!("withdraw 9000sat @ --reference rent --key unused.key --node {}", network.url("device-2"));
+    for command in ["withdraw 9000sat @", "cancel"] {
+        let command =
+            format!("{command} --reference rent --key unused.key --node {}", network.url("device-2"));
+        let refusal = wallet(network, &command).await.expect_err("it signed for its own account");
+        assert!(refusal.message.contains(&exchange.account.to_string()), "{refusal:?}");
+    }
+}
 
-    wallet(network, &command).await.expect_err("it signed for its own account");
+#[tokio::test]
+async fn what_a_new_spender_has_paid_or_cancelled_in_its_own_account_is_not_paid_from_the_one_that_it_serves()
+{
+    let exchange = Exchange::new().await;
+    let (network, hot) = (&exchange.network, exchange.new_key("hot").await);
+    exchange.appoint(hot, 1_000_000).await;
+    exchange.run(&format!("transfer 90000sat {hot} --reference float --wait --key cold.key")).await.unwrap();
+    wallet(network, "withdraw 9000sat @ --reference rent --key hot.key --wait").await.unwrap();
+    wallet(network, "cancel --reference tax --key hot.key --wait").await.unwrap();
+
+    let pay =
+        async |it| exchange.run(&format!("withdraw 9000sat @ --reference {it} --key hot.key --wait")).await;
+    for reference in ["rent", "tax"] {
+        let refusal = pay(reference).await.expect_err(reference);
+        assert!(refusal.message.contains("in its own account"), "{refusal:?}");
+    }
+
+    pay("food").await.unwrap();
+    assert_eq!(withdrawals_made(network).await, 2);
 }
 
 #[tokio::test]

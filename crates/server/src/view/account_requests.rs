@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use api::{AccountRequest, Page, PageQuery, WaitingCause};
-use chain::{Action, Block, Reference, Request};
+use chain::{Action, Block, Reference, Request, Rules};
 use primitives::{Bech32Key, Key};
 
 use super::queue::Queue;
@@ -22,7 +22,9 @@ const BLOCKS_PER_PAGE: u64 = 16;
 
 impl Snapshot {
     pub(crate) fn used_references(&self, key: Key, references: &[Reference]) -> Vec<bool> {
-        let waiting = BTreeSet::from_iter(self.chain.pending_of(key).filter_map(Request::reference_key));
+        // A request that waits shows its mark under any rules, since that needs no consensus.
+        let keys = |it: &Request| it.reference_key().into_iter().chain(it.case_mark_key(Rules::NEWEST));
+        let waiting = BTreeSet::from_iter(self.chain.pending_of(key).flat_map(keys));
         let is_used =
             |it: &Reference| waiting.contains(&it.key(key)) || self.chain.records_reference(key, it);
         references.iter().map(is_used).collect()

@@ -4,7 +4,7 @@ use api::{Account, Balance, Hold, HoldCause, Prices, Quote};
 use bitcoin::hashes::Hash;
 use bitcoin::{Script, ScriptBuf, WPubkeyHash};
 use chain::{Chain, Obstacle, RequestError};
-use primitives::{Key, Sats};
+use primitives::{Bech32Key, Key, Sats};
 
 use super::Snapshot;
 use super::queue::expected_seconds;
@@ -57,6 +57,7 @@ impl Snapshot {
             available: self.chain.available(key),
             held_up: hold.is_some(),
             hold,
+            spends_for: self.chain.spends_for(key).map(Bech32Key),
         }
     }
 

@@ -4,13 +4,14 @@
 
 mod allowance;
 mod fees;
+mod rewritten;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::{AccountRequest, RequestStatus, State};
+use api::{AccountRequest, MAX_PAGE, RequestStatus, State};
 use chain::{Action, Once, Reference, Request};
-use primitives::{GenesisHash, Key, RequestId, Sats, SecretKey};
+use primitives::{Bech32Key, GenesisHash, Key, RequestId, Sats, SecretKey};
 
 pub(crate) use self::fees::Fees;
 use self::fees::{Earlier, Quotes};
@@ -22,6 +23,9 @@ use crate::problems::Problems;
 use crate::records::Records;
 use crate::spend::{Consent, Spend, check_funds, pays_the_vault};
 use crate::{Wallet, with_retries};
+
+const OWN_ACCOUNT_ADVICE: &str = "See what it did with `larkspur wallet status --reference`, naming that account. If this is another payment, \
+    give it another reference.";
 
 /// Something to be signed, whose reference names no other request.
 pub(crate) struct Row<'a> {
@@ -128,6 +132,7 @@ impl Wallet {
         mut problems: Problems,
     ) -> anyhow::Result<Bill> {
         self.rule_out_twins(records, rows, source, &mut problems).await?;
+        self.rule_out_the_own_account(records, rows, &mut problems).await?;
         self.rule_out_vaults(rows, &mut problems).await?;
         problems.into_result()?;
 
@@ -176,6 +181,35 @@ impl Wallet {
             eprintln!("  {}", Quotes::default().spend(self, &checked.action).await?);
         }
         Ok(checked)
+    }
+
+    /// Until a spender has signed for its account, nothing stops a run that names no account. That run has used the key's own references.
+    async fn rule_out_the_own_account(
+        &self,
+        records: &Records,
+        rows: &[Row<'_>],
+        problems: &mut Problems,
+    ) -> anyhow::Result<()> {
+        let Some(own) = self.key().ok().map(|it| it.key()).filter(|&it| it != records.account.key) else {
+            return Ok(());
+        };
+        let new = rows.iter().filter(|it| it.action.is_payment() && stage_of(it, records) == Stage::Unsigned);
+        let mut used = Vec::new();
+        for batch in Vec::from_iter(new).chunks(MAX_PAGE) {
+            let references = Vec::from_iter(batch.iter().map(|it| it.reference.clone()));
+            let answers = self.are_used_by(own, &references).await?;
+            used.extend(batch.iter().zip(answers).filter(|it| it.1).map(|(it, _)| (it.line, it.reference)));
+        }
+        if !used.is_empty() && self.as_spender().await?.is_some() {
+            for (line, reference) in used {
+                let why = format!(
+                    "this key has paid or cancelled {reference} in its own account, {}",
+                    Bech32Key(own)
+                );
+                problems.add_with(line, why, OWN_ACCOUNT_ADVICE);
+            }
+        }
+        Ok(())
     }
 
     async fn rule_out_vaults(&self, rows: &[Row<'_>], problems: &mut Problems) -> anyhow::Result<()> {

@@ -4,11 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::{MAX_PAGE, PageQuery, RequestsQuery};
+use api::{AccountRequest, ClientError, ErrorCode, MAX_PAGE, PageQuery, RequestsQuery};
 use chain::{Action, Reference};
-use primitives::Sats;
+use primitives::{Key, Sats};
 
 use super::Row;
+use super::rewritten::{may_be_a_copy, may_be_made_of};
 use crate::calls::briefly;
 use crate::list::{could_rewrite, is_digits};
 use crate::pages::Pages;
@@ -20,34 +21,37 @@ use crate::{Wallet, with_retries};
 
 /// A node's rate limit charges about as much for looking up this many references as for two pages of requests.
 const SPELLINGS_PER_PAGE: usize = 20_000;
-/// How far back the account's requests are searched for what a date or the like was made of.
-const PAGES_FOR_VALUES: usize = 100;
 /// A single payment reads only so many, since a script makes many of those.
 const NEWEST_FOR_ONE: usize = 100;
 /// Each word triples the spellings.
 const MOST_WORDS: usize = 3;
 /// A spreadsheet strips any padding. A program that changes its own pads to no more digits than a 64-bit number has.
 const USUAL_WIDTH: usize = 20;
-/// A spreadsheet replaces a number's further digits with zeros.
-const DIGITS_KEPT: usize = 15;
-/// A date without its format shows as its number of days since 1900. These are the years 2000 to 2099.
-const DAY_NUMBERS: std::ops::Range<u32> = 36_526..73_051;
 
 const ADVICE: &str = "If the two name the same payment, put the earlier spelling back. If this is another payment, give it a reference \
     that differs by more, such as order-1017.";
+
+const PRUNED_ADVICE: &str = "Ask a node that keeps all blocks. If no run has ever had such a row, you can instead give it a reference such as \
+    order-1017.";
 
 /// Where the references come from.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Source {
     CommandLine,
     File,
+    /// A file whose new references may have any spelling.
+    ExactFile,
 }
 
 /// The recipient and the amount.
-type Terms = (Option<String>, Sats);
+pub(super) type Terms = (Option<String>, Sats);
 
-fn terms_of(action: &Action) -> Terms {
+pub(super) fn terms_of(action: &Action) -> Terms {
     (Payee::of(action).name(), action.amount())
+}
+
+fn with_terms(request: AccountRequest) -> Option<(String, Terms)> {
+    Some((request.reference?, (request.to, request.amount)))
 }
 
 /// The digits of a whole number, without what a spreadsheet drops. Data frames write `1017.0`, and phone numbers have a plus.
@@ -58,11 +62,13 @@ fn number_in(reference: &str) -> Option<&str> {
 }
 
 /// Twins by their zeros, their sign or their letter case agree in this.
-fn plain(reference: &str) -> String {
+pub(super) fn plain(reference: &str) -> String {
     number_in(reference).unwrap_or(reference).to_ascii_lowercase()
 }
 
 /// With each word in small letters, in capitals or capitalized. A hash has too many words for that, and is one word here.
+///
+/// Those in mixed case are for requests from before version 4 of the rules, which left no [`case_mark`].
 fn casings(reference: &str) -> Vec<String> {
     let with_first = |text: &str, change: fn(&str) -> String| {
         text.split_at_checked(1).map(|(first, rest)| change(first) + rest).unwrap_or_default()
@@ -83,6 +89,12 @@ fn casings(reference: &str) -> Vec<String> {
     all
 }
 
+/// The name that is used once any spelling of `reference` in mixed case is, unless that was under older rules.
+fn case_mark(reference: &str) -> Option<String> {
+    let has_a_choice = reference.bytes().filter(u8::is_ascii_alphabetic).count() > 1;
+    Some(reference.parse::<Reference>().ok().filter(|_| has_a_choice)?.case_mark().to_string())
+}
+
 /// The twins that are worth asking a node for by name.
 pub(crate) fn other_spellings(reference: &str) -> Vec<String> {
     let mut spellings = match number_in(reference) {
@@ -98,42 +110,6 @@ pub(crate) fn other_spellings(reference: &str) -> Vec<String> {
     spellings.dedup();
     spellings.retain(|it| it != reference && it.len() <= Reference::MAX_BYTES);
     spellings
-}
-
-/// Whether a spreadsheet may have made `new` of `old`, by reading that as a date, a time or a long number. A program keeps to one
-/// layout and counts on, while a spreadsheet changes the layout, or keeps the numbers.
-fn may_be_made_of(new: &str, old: &str) -> bool {
-    if let (Ok(value), Ok(was)) = (new.parse::<f64>(), old.parse::<f64>()) {
-        return match new.split_at_checked(DIGITS_KEPT) {
-            // Its format may show as few as three digits.
-            _ if new.contains("E+") => (value / was - 1.0).abs() < 0.005,
-            Some((kept, rest)) if is_digits(new) && is_digits(old) => {
-                new.len() == old.len() && old.starts_with(kept) && rest.bytes().all(|it| it == b'0')
-            }
-            _ => value.total_cmp(&was).is_eq(),
-        };
-    }
-    let parts =
-        |text: &str| BTreeSet::from_iter(text.split(|it: char| !it.is_ascii_alphanumeric()).map(plain));
-    let layout = |text: &str| {
-        let kind = |it: char| {
-            if it.is_ascii_digit() {
-                '0'
-            } else if it.is_ascii_alphabetic() {
-                'a'
-            } else {
-                it
-            }
-        };
-        let mut kinds = Vec::from_iter(text.chars().map(kind));
-        kinds.dedup();
-        kinds
-    };
-    let (parts, old_parts) = (parts(new), parts(old));
-    if is_digits(new) {
-        return old_parts.len() > 1 && new.parse().is_ok_and(|it| DAY_NUMBERS.contains(&it));
-    }
-    parts == old_parts || !is_digits(old) && layout(new) != layout(old) && !parts.is_disjoint(&old_parts)
 }
 
 impl Wallet {
@@ -154,8 +130,25 @@ impl Wallet {
         if new.is_empty() {
             return Ok(());
         }
-        let used =
-            self.used_spellings(records, &Vec::from_iter(new.iter().map(|it| it.1.as_str())), source).await?;
+        let copies = Vec::from_iter(new.iter().filter(|it| may_be_a_copy(&it.1, source)));
+        let references = Vec::from_iter(new.iter().map(|it| it.1.as_str()));
+        let (mut used, are_all) = self.used_spellings(records, &references, source).await?;
+        if !are_all && !copies.is_empty() {
+            used.extend(self.waiting(records).await?.into_iter().filter_map(with_terms));
+            let wanted = BTreeSet::from_iter(copies.iter().map(|it| terms_of(it.0.subject)));
+            match self.rewritable_in_blocks(records.account.key, &wanted).await {
+                Err(ClientError::Api(error)) if error.code == ErrorCode::Pruned => {
+                    for (row, new) in copies {
+                        let why = format!(
+                            "a spreadsheet may have made the reference {new} of one in a block that this node has pruned"
+                        );
+                        problems.add_with(row.line, why, PRUNED_ADVICE);
+                    }
+                    return Ok(());
+                }
+                found => used.extend(found?),
+            }
+        }
         let by_name = BTreeMap::from_iter(used.iter().map(|it| (plain(&it.0), &it.0)));
         let names = BTreeSet::from_iter(used.iter().map(|it| &it.0));
         // One that the list still has was not rewritten.
@@ -182,7 +175,11 @@ impl Wallet {
                     "a spreadsheet may have made the reference {new} of {old}, which has the same recipient and amount"
                 ))
             };
-            if let Some(why) = by_name.or_else(by_terms) {
+            let by_mark = || {
+                case_mark(new).filter(|it| names.contains(it))?;
+                Some(format!("the account has used the reference {new} in another letter case"))
+            };
+            if let Some(why) = by_name.or_else(by_mark).or_else(by_terms) {
                 problems.add_with(row.line, why, ADVICE);
             }
         }
@@ -190,21 +187,20 @@ impl Wallet {
     }
 
     /// The account's references that may be twins of these, with their terms as far as they are known.
+    /// Also says whether the node has listed all of the account's requests.
     async fn used_spellings(
         &self,
         records: &Records,
         references: &[&str],
         source: Source,
-    ) -> anyhow::Result<Vec<(String, Terms)>> {
-        let spellings =
-            || references.iter().flat_map(|&it| other_spellings(it).into_iter().chain([it.into()]));
+    ) -> anyhow::Result<(Vec<(String, Terms)>, bool)> {
+        let names = |&it: &&str| other_spellings(it).into_iter().chain([it.into()]).chain(case_mark(it));
+        let spellings = || references.iter().flat_map(names);
         let pages = spellings().count() / SPELLINGS_PER_PAGE;
         let (pages, limit) = match source {
             Source::CommandLine => (1, NEWEST_FOR_ONE),
-            Source::File if references.iter().any(|it| could_rewrite(it)) => {
-                (pages.max(PAGES_FOR_VALUES), MAX_PAGE)
-            }
-            Source::File => (pages.max(1), MAX_PAGE),
+            _ if references.iter().any(|it| may_be_a_copy(it, source)) => (usize::MAX, MAX_PAGE),
+            _ => (pages.max(1), MAX_PAGE),
         };
         let (mut used, are_all) = self.newest_references(records, pages, limit).await;
         if !are_all {
@@ -216,7 +212,7 @@ impl Wallet {
             records.entries().map(|it| (it.request.reference.to_string(), terms_of(&it.request.action))),
         );
         used.retain(|it| !it.0.is_empty());
-        Ok(used)
+        Ok((used, are_all))
     }
 
     /// Also says whether those are all. They are not if the account's requests fill more pages, or the node keeps no index.
@@ -236,8 +232,7 @@ impl Wallet {
         let (mut pages, mut references) = (Pages::of_requests(), Vec::new());
         for _ in 0..most_pages {
             let Ok(Some(requests)) = pages.next(&read).await else { break };
-            references
-                .extend(requests.into_iter().filter_map(|it| Some((it.reference?, (it.to, it.amount)))));
+            references.extend(requests.into_iter().filter_map(with_terms));
         }
         (references, pages.has_ended())
     }
@@ -267,7 +262,15 @@ impl Wallet {
         records: &Records,
         references: &[Reference],
     ) -> anyhow::Result<Vec<bool>> {
-        let ask = async || self.node.used_references(records.account.key, references.to_vec()).await;
+        self.are_used_by(records.account.key, references).await
+    }
+
+    pub(super) async fn are_used_by(
+        &self,
+        account: Key,
+        references: &[Reference],
+    ) -> anyhow::Result<Vec<bool>> {
+        let ask = async || self.node.used_references(account, references.to_vec()).await;
         let answers = with_retries(ask).await?;
         anyhow::ensure!(answers.len() == references.len(), "the node has answered for other references");
         Ok(answers)
@@ -290,22 +293,6 @@ mod tests {
             for [new, old] in [pair, [pair[1], pair[0]]] {
                 assert!(other_spellings(new).contains(&old.into()), "{new}");
             }
-        }
-    }
-
-    #[test]
-    fn a_rewritten_value_is_told_from_the_next_of_its_series() {
-        for (old, rewritten, next) in [
-            ("JAN-01", "2027/01/01", "FEB-01"),
-            ("2027-03-05", "05-03-2027", "2027-04-05"),
-            ("2027-03-05", "46451", "2028-03-05"),
-            ("701456789012345678", "701456789012345000", "701456789012345679"),
-            ("701456789012345678", "7.01457E+17", "701456789012346000"),
-            ("2027.0150", "2027.015", "2027.0151"),
-            ("5e3", "5000", "5e4"),
-            ("JAN-01", "01-Jan", "1"),
-        ] {
-            assert!(may_be_made_of(rewritten, old) && !may_be_made_of(next, old), "{old}");
         }
     }
 }

@@ -40,10 +40,10 @@ impl Wallet {
         list: List,
         purpose: Purpose,
     ) -> anyhow::Result<Vec<Payment>> {
-        let List { rows, source, is_exact, moved, .. } = list;
+        let List { rows, source, moved, .. } = list;
         let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(records.account.key, row)));
         let mut problems = self.survey(records, &mut payments).await?;
-        check_new_references(&payments, is_exact, &moved, &mut problems);
+        check_new_references(&payments, source != Source::File, &moved, &mut problems);
         let (fees, label) = match purpose {
             Purpose::Pay(fees) => (fees, "to pay"),
             Purpose::Cancel => {

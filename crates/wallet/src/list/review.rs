@@ -22,8 +22,6 @@ pub(super) struct List {
     /// Why a person must confirm the sum of all rows. It is `None` if the command line vouches for that.
     pub(super) unconfirmed: Option<String>,
     pub(super) source: Source,
-    /// Whether new references may have any spelling.
-    pub(super) is_exact: bool,
     /// The lines whose references may have moved there from another column.
     pub(super) moved: BTreeSet<u64>,
 }
@@ -43,19 +41,13 @@ impl List {
             }
             None => Some(findings.doubt.unwrap_or("the list has no control total".into())),
         };
-        let (is_exact, moved) = (options.exact_references, findings.moved);
-        Ok(Self { rows, unconfirmed, source: Source::File, is_exact, moved })
+        let source = if options.exact_references { Source::ExactFile } else { Source::File };
+        Ok(Self { rows, unconfirmed, source, moved: findings.moved })
     }
 
     /// One row from the command line, which no spreadsheet has seen and which is its own total.
     pub(super) fn of(row: Row) -> Self {
-        Self {
-            rows: vec![row],
-            unconfirmed: None,
-            source: Source::CommandLine,
-            is_exact: true,
-            moved: BTreeSet::new(),
-        }
+        Self { rows: vec![row], unconfirmed: None, source: Source::CommandLine, moved: BTreeSet::new() }
     }
 }
 

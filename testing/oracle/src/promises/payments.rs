@@ -17,7 +17,7 @@ pub fn exactly_once(audit: &Audit, records: &Records) -> Promise {
     let mut breaches: Vec<_> = strangers
         .map(|(seq, _)| format!("withdrawal {seq} is a repeat, or one that no client asked for"))
         .collect();
-    breaches.extend(references::breaches(&records.larkspur));
+    breaches.extend(references::breaches(&records.larkspur, &audit.rules));
     breaches.extend(audit.charges.unauthorized.iter().cloned());
     for payment in &audit.history.payments {
         match owed.get_mut(&payment.output) {
