@@ -115,6 +115,10 @@ impl Joiner {
         }
     }
 
+    pub(crate) fn extra_connections(&self) -> u8 {
+        if let Stage::Fetching { transfer, .. } = &self.stage { transfer.spread.extra_connections } else { 0 }
+    }
+
     /// Has the next offer count as the first. A separate signer's node needs that, since its signer has none until it has joined.
     pub(crate) fn expect_offer(&mut self) {
         self.holds_until = None;
@@ -303,7 +307,12 @@ impl Joiner {
                 true
             }
             (Question::Chunk(digest), Some(Answer::Chunk(bytes)), Stage::Fetching { transfer, .. }) => {
+                transfer.spread.note_chunk(asked, bytes.len() as u64, now);
                 transfer.take(peer, digest, bytes, sources) || took <= timeouts::QUICK
+            }
+            (Question::Chunk(_), None, Stage::Fetching { transfer, .. }) => {
+                transfer.spread.shrink();
+                false
             }
             _ => false,
         };

@@ -27,6 +27,7 @@ mod proof;
 mod samples;
 mod server;
 mod sources;
+mod spread;
 mod state;
 mod timeouts;
 mod trail;
@@ -176,6 +177,11 @@ impl Join {
             Some(joiner) => joiner.progress(now),
             None => self.backfill.wanted.map(|it| Progress::Backfilling { missing: it.height }),
         }
+    }
+
+    /// How many connections it wants besides those to its peers, because each is slow. Tell it of them as of peers.
+    pub fn extra_connections(&self) -> u8 {
+        self.joiner.as_ref().map_or(0, Joiner::extra_connections)
     }
 
     /// Whether it has old blocks left to fetch.

@@ -14,10 +14,11 @@ use store::SharedStore;
 use crate::job::{Checked, Outcome};
 use crate::message::Question;
 use crate::sources::Sources;
+use crate::spread::Spread;
 use crate::{Action, Job, state, timeouts};
 
-/// The most chunks that are on their way or in memory. That is at most 75 MB, or 600 ms of a link of 1 Gbit/s.
-const WINDOW: usize = 48;
+/// The most runs that are on their way or in memory, or half as many of the longest chunks. That is 75 MB, or 600 ms of a link of 1 Gbit/s.
+const WINDOW: usize = 96;
 
 pub(crate) struct Transfer {
     store: SharedStore,
@@ -31,6 +32,7 @@ pub(crate) struct Transfer {
     pub(crate) total: u64,
     /// When a chunk last came.
     progress_at: Millis,
+    pub(crate) spread: Spread,
 }
 
 struct Wanted {
@@ -43,6 +45,13 @@ enum Stage {
     Lacking,
     Checking,
     Held(Vec<u8>),
+}
+
+impl Wanted {
+    /// What it takes of the window.
+    fn places(&self) -> usize {
+        if self.is_run { 1 } else { 2 }
+    }
 }
 
 impl Transfer {
@@ -72,6 +81,7 @@ impl Transfer {
             bytes_left,
             total,
             progress_at: now,
+            spread: Spread::default(),
         })
     }
 
@@ -93,8 +103,11 @@ impl Transfer {
 
     pub(crate) fn step(&mut self, sources: &mut Sources, now: Millis) {
         self.import(sources);
-        let room = WINDOW.saturating_sub(self.window.len()).min(self.unasked.len());
-        self.window.extend(self.unasked.drain(..room));
+        let mut room = WINDOW.saturating_sub(self.window.iter().map(Wanted::places).sum());
+        while let Some(wanted) = self.unasked.pop_front_if(|it| it.places() <= room) {
+            room -= wanted.places();
+            self.window.push_back(wanted);
+        }
         let usable = sources.usable(now);
         for wanted in self.window.iter().filter(|it| matches!(it.stage, Stage::Lacking)) {
             let question = Question::Chunk(wanted.chunk.digest);
@@ -113,7 +126,7 @@ impl Transfer {
         for wanted in self.window.iter().filter(|it| matches!(it.stage, Stage::Lacking)) {
             let question = Question::Chunk(wanted.chunk.digest);
             let is_overdue =
-                sources.open().all(|it| it.question != question || now >= it.at + timeouts::OVERDUE);
+                sources.open().all(|it| it.question != question || now >= it.at + self.spread.patience());
             if is_overdue && let Some(peer) = idle.pop() {
                 sources.ask(peer, question, now);
             }

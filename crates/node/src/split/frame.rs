@@ -69,6 +69,7 @@ pub(super) enum FromSigner {
     },
     Answer(u64, Reply),
     SwapPeers,
+    ExtraConnections(u8),
 }
 
 impl Hello {
@@ -126,6 +127,7 @@ impl FromSigner {
             Command::Ban(peer, offence) => Self::Ban(peer, offence),
             Command::JoinFederation(joined) => Self::JoinFederation(joined),
             Command::SwapPeers => Self::SwapPeers,
+            Command::ExtraConnections(count) => Self::ExtraConnections(count),
             Command::Signers(peers, Expected { network, keys }) => {
                 Self::Signers { peers, network, expected: keys }
             }
@@ -144,6 +146,7 @@ impl FromSigner {
             Self::Ban(peer, offence) => Command::Ban(peer, offence),
             Self::JoinFederation(joined) => Command::JoinFederation(joined),
             Self::SwapPeers => Command::SwapPeers,
+            Self::ExtraConnections(count) => Command::ExtraConnections(count),
             Self::Signers { peers, network, expected } => {
                 Command::Signers(peers, Expected { network, keys: expected })
             }

@@ -18,6 +18,7 @@ use crate::transport::limits::{LIMITS, LimitedSocket};
 use crate::{Expected, Identity, PeerAddress, StreamKind, multiaddr};
 
 mod anonymity;
+mod extra_connections;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -49,6 +49,11 @@ impl Replica {
         self.joining.join.progress(self.stepped_at.steady)
     }
 
+    /// How many connections its join wants besides those to its peers.
+    pub fn extra_connections(&self) -> u8 {
+        self.joining.join.extra_connections()
+    }
+
     /// The height at which it waits for a block that only an archive may have. It changes whenever such blocks come.
     pub fn awaits_old_block(&self) -> Option<Height> {
         match self.join_progress() {
