@@ -9,7 +9,7 @@ use store::SharedStore;
 use crate::job::Outcome;
 use crate::message::{Answer, Question, encode};
 use crate::sources::{Asked, Sources};
-use crate::{Action, Job, timeouts};
+use crate::{Action, Job};
 
 /// A page takes no further block once it is this long.
 const PAGE_BYTES: usize = 500_000;
@@ -66,7 +66,7 @@ impl Backfill {
         let Some(Answer::Blocks(bytes)) = answer else { return sources.fail(asked.peer, now) };
         self.is_busy = true;
         let (chain, store, is_quick) =
-            (chain.snapshot(), self.store.clone(), now.since(asked.at) <= timeouts::QUICK);
+            (chain.snapshot(), self.store.clone(), sources.was_prompt(bytes.len(), now.since(asked.at)));
         sources.actions.push(Action::Work(Job::new(move || {
             let is_good = decode(&bytes)
                 .is_some_and(|(seatings, blocks)| chain.add_old_blocks(&*store, blocks, &seatings));

@@ -10,12 +10,17 @@ use primitives::{Millis, Sender};
 use crate::message::{self, Answer, Question};
 use crate::{Action, timeouts};
 
+/// A shorter page shows the distance to its peer rather than the link's rate.
+const LONG_PAGE_BYTES: usize = 250_000;
+
 #[derive(Default)]
 pub(crate) struct Sources {
     peers: BTreeMap<Sender, Source>,
     open: BTreeMap<u32, Asked>,
     /// Numbers the places and the questions.
     counter: u32,
+    /// The least that a long page of steps or of blocks has taken.
+    quickest_page: Option<Millis>,
     pub(crate) actions: Vec<Action>,
 }
 
@@ -133,6 +138,14 @@ impl Sources {
         }
     }
 
+    /// Whether a page of so many `bytes` came soon enough. A peer is slow only beside others, or all would rest when the node's own link is slow.
+    pub(crate) fn was_prompt(&mut self, bytes: usize, took: Millis) -> bool {
+        if bytes >= LONG_PAGE_BYTES {
+            self.quickest_page = Some(self.quickest_page.map_or(took, |it| it.min(took)));
+        }
+        took <= timeouts::QUICK.max(self.quickest_page.unwrap_or_default().times(3))
+    }
+
     /// Its questions that fail together count once.
     pub(crate) fn fail(&mut self, peer: Sender, now: Millis) {
         if let Some(source) = self.peers.get_mut(&peer).filter(|it| it.rests_until <= now) {
@@ -146,5 +159,21 @@ impl Sources {
     pub(crate) fn ban(&mut self, peer: Sender, now: Millis) {
         self.fail(peer, now);
         self.actions.push(Action::Ban(peer));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_is_slow_only_if_another_peer_has_shown_that_the_link_is_quicker() {
+        let mut sources = Sources::default();
+        let pages =
+            [(100, 3_000), (500_000, 3_000), (100, 50), (500_000, 4_500), (500_000, 50), (500_000, 3_000)];
+
+        let are_prompt = pages.map(|(bytes, took)| sources.was_prompt(bytes, Millis(took)));
+
+        assert_eq!(are_prompt, [false, true, true, true, true, false]);
     }
 }

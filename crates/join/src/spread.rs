@@ -94,7 +94,7 @@ mod tests {
 
     #[test]
     fn connections_that_loss_keeps_slow_are_multiplied_up_to_the_limit() {
-        assert_eq!(rounds(6, |_, _| 9_000), [0, 4, 13, 35, MOST, MOST]);
+        assert_eq!(rounds(6, |_, _| 9_000), [0, 4, 14, 37, MOST, MOST]);
     }
 
     #[test]
@@ -102,6 +102,20 @@ mod tests {
         let most = |millis_alone: u64| rounds(100, |_, sharing| millis_alone * sharing).into_iter().max();
 
         assert_eq!([120, 1_200, 4_000].map(most), [0, 4, 0].map(Some));
+    }
+
+    #[test]
+    fn a_second_peer_is_asked_only_for_a_chunk_that_is_late_for_this_link() {
+        let mut spread = Spread::default();
+        let asked = Asked { peer: Sender([1; 32]), question: Question::Offer, at: Millis::ZERO };
+
+        let patience = [29_000, 3_000, 10].map(|took| {
+            spread.note_chunk(asked, LEAST_BYTES, Millis(took));
+            spread.first_peers.clear();
+            spread.patience()
+        });
+
+        assert_eq!(patience, [timeouts::LONGEST_PATIENCE, Millis(9_000), timeouts::OVERDUE]);
     }
 
     #[test]
