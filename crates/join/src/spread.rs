@@ -23,8 +23,6 @@ pub(crate) struct Spread {
     pub(crate) extra_connections: u8,
     /// The peers that sent a chunk while there were none. A later one's best time may be that of a full link.
     first_peers: BTreeMap<Sender, Record>,
-    /// The least that a long chunk has taken, from any peer.
-    quickest: Option<Millis>,
 }
 
 struct Record {
@@ -42,7 +40,6 @@ impl Spread {
         // It does not count the wait behind that peer's earlier chunks.
         let took = now.since(self.first_peers.get(&peer).map_or(at, |it| it.answered_at.max(at)));
         let scaled = Millis(took.0.saturating_mul(MAX_CHUNK_BYTES as u64) / bytes);
-        self.quickest = Some(self.quickest.map_or(took, |it| it.min(took)));
         let Some(record) = self.first_peers.get_mut(&peer) else {
             if self.extra_connections == 0 {
                 self.first_peers.insert(peer, Record { best: scaled, answered_at: now });
@@ -63,11 +60,6 @@ impl Spread {
 
     pub(crate) fn shrink(&mut self) {
         self.extra_connections = self.extra_connections.saturating_sub(1);
-    }
-
-    /// How late a chunk must be before a second peer is asked. One that cannot be quicker would only be kept from the next.
-    pub(crate) fn patience(&self) -> Millis {
-        self.quickest.unwrap_or_default().times(3).clamp(timeouts::OVERDUE, timeouts::LONGEST_PATIENCE)
     }
 }
 
@@ -102,20 +94,6 @@ mod tests {
         let most = |millis_alone: u64| rounds(100, |_, sharing| millis_alone * sharing).into_iter().max();
 
         assert_eq!([120, 1_200, 4_000].map(most), [0, 4, 0].map(Some));
-    }
-
-    #[test]
-    fn a_second_peer_is_asked_only_for_a_chunk_that_is_late_for_this_link() {
-        let mut spread = Spread::default();
-        let asked = Asked { peer: Sender([1; 32]), question: Question::Offer, at: Millis::ZERO };
-
-        let patience = [29_000, 3_000, 10].map(|took| {
-            spread.note_chunk(asked, LEAST_BYTES, Millis(took));
-            spread.first_peers.clear();
-            spread.patience()
-        });
-
-        assert_eq!(patience, [timeouts::LONGEST_PATIENCE, Millis(9_000), timeouts::OVERDUE]);
     }
 
     #[test]

@@ -14,9 +14,6 @@ pub(crate) const QUICK: Millis = Millis(1_500);
 /// A chunk that holds up the others is asked of an idle peer too once it is this late.
 pub(crate) const OVERDUE: Millis = Millis(250);
 
-/// On a slow link it may be later, up to this.
-pub(crate) const LONGEST_PATIENCE: Millis = Millis(10_000);
-
 /// A transfer that has had no chunk for this long looks for another snapshot.
 pub(crate) const STALL: Millis = Millis(60_000);
 

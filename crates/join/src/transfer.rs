@@ -126,7 +126,7 @@ impl Transfer {
         for wanted in self.window.iter().filter(|it| matches!(it.stage, Stage::Lacking)) {
             let question = Question::Chunk(wanted.chunk.digest);
             let is_overdue =
-                sources.open().all(|it| it.question != question || now >= it.at + self.spread.patience());
+                sources.open().all(|it| it.question != question || now >= it.at + timeouts::OVERDUE);
             if is_overdue && let Some(peer) = idle.pop() {
                 sources.ask(peer, question, now);
             }
