@@ -200,6 +200,7 @@ fn a_restart_and_a_snapshot_keep_the_count() {
     let mut flood = Flood::of(500, CHAIN_VERSION);
     flood.play(5, 5, 0);
     let (closing, tariff) = (flood.chain.tip(), flood.chain.tariff());
+    assert_eq!(tariff.backlog, flood.recorded() - 4 * PAYOUT);
     let later = flood.net.grow(&mut flood.chain, run(0, 11));
     flood.net.seal_deep(&mut flood.chain);
     assert_eq!(flood.chain.sealed(), closing);
