@@ -17,6 +17,7 @@ use primitives::{BasaltHeight, Height, Key, Sats, codec};
 use store::{SharedStore, Sieve, Store, Table};
 
 use crate::records::{OutputKey, Records, output_key};
+use crate::released::rewinds::Rewinds;
 use crate::{pending, spends};
 
 /// By account, block and place in it.
@@ -25,7 +26,7 @@ const SAVED: Table<([u8; 32], (Height, u64)), Saved> = Table::index("deposits/sa
 const UNDONE: Table<([u8; 32], (Height, u64)), Saved> = Table::index("deposits/undone-credits");
 /// Where the first credit of each payment and account is.
 const FIRST: Table<(OutputKey, [u8; 32]), (Key, Height, u32)> = Table::index("deposits/first-credits");
-/// For each account, the last block that has a [released](crate::released) credit or a sighting of it.
+/// For each account, the last block that has a [released](crate::released) credit, its undoing or a sighting of it.
 const RELEASED: Table<[u8; 32], Height> = Table::index("deposits/last-released");
 /// The same without the sightings that blocks of version 3 hold.
 const ATTRIBUTABLE: Table<[u8; 32], Height> = Table::index("deposits/last-attributable");
@@ -178,7 +179,9 @@ impl Credits {
     ) -> usize {
         let store = &*self.store;
         let sightings = body.extension.as_ref().map_or(&[][..], |it| &it.sightings);
-        let released = body.credits.iter().filter(|it| it.payment.is_none()).map(|it| it.account);
+        let undone = body.rewind.as_ref().map_or(&[][..], |it| &it.undone);
+        let released =
+            body.credits.iter().chain(undone).filter(|it| it.payment.is_none()).map(|it| it.account);
         let sighted = sightings.iter().map(|it| it.account);
         let is_amended = chain.rules_at(height).names_payments();
         for account in released.clone().chain(sighted.clone().filter(|_| !is_amended)) {
@@ -196,14 +199,23 @@ impl Credits {
             let (is_repeat, repaid) = (chain.is_repeat(credit, height), chain.repaid_in(credit, height));
             Saved::new(credit, height, record, is_repeat, repaid).inspect(|it| self.add(it, records));
         }
-        let undone = body.rewind.as_ref().map_or(&[][..], |it| &it.undone);
+        let mut released = body.credits.iter().filter(|it| it.payment.is_none()).peekable();
+        // Looking each one up would take a new node minutes.
+        if released.peek().is_some() && chain.has_undone_any_credit() {
+            released
+                .filter(|it| chain.is_repeat(it, height))
+                .for_each(|it| Rewinds(store).add_repeat(it, height));
+        }
         if !undone.is_empty() {
             // These come after the block's credits in a feed. So a payment that it credits again at once is left out.
             let again = BTreeSet::from_iter(body.credits.iter().map(|it| (it.origin(), it.account)));
             let gone =
                 (FIRST_UNDONE..).zip(undone).filter(|(_, it)| !again.contains(&(it.origin(), it.account)));
-            for row in gone.filter_map(|(record, it)| Saved::new(it, height, record, false, Sats::ZERO)) {
-                UNDONE.put(store, &row.key(), &row);
+            for (record, credit) in gone {
+                match Saved::new(credit, height, record, false, Sats::ZERO) {
+                    Some(row) => UNDONE.put(store, &row.key(), &row),
+                    None => Rewinds(store).add_undone(credit, height, record),
+                }
             }
         }
         body.credits.len() + undone.len() + sightings.len()
@@ -242,6 +254,11 @@ impl Credits {
     pub(crate) fn unread(&self, chain: &Chain) -> Option<Height> {
         let unread = self.sound_span(chain)?.unread;
         (unread > Height::ZERO && chain.rules_at(unread).names_payments()).then_some(unread)
+    }
+
+    /// Whether a block that it has yet to read may have undone a credit, under any rules.
+    pub(crate) fn may_lack_a_rewind(&self, chain: &Chain) -> bool {
+        chain.has_undone_any_credit() && self.sound_span(chain).is_none_or(|it| it.unread > Height::ZERO)
     }
 
     /// No later block that it has reached holds a released credit or a sighting: of `account`, or else of any. It is zero if none does.

@@ -49,7 +49,7 @@ pub(crate) struct Reading {
 
 pub(crate) type OutputKey = ([u8; 32], u64);
 /// An account's part of a vault output.
-type PartKey = (OutputKey, [u8; 32]);
+pub(crate) type PartKey = (OutputKey, [u8; 32]);
 type ArrivalKey = (OutputKey, ([u8; 32], [u8; 32]));
 type AccountKey = ([u8; 32], (u64, OutputKey));
 

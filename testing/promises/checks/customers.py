@@ -72,7 +72,20 @@ def feed_complete(record: Record) -> Iterator[tuple[bool, str]]:
 
 
 def _undone_entries(record: Record, account: str, reached: int) -> Iterator[tuple[bool, str]]:
-    """Below `reached`, the entries with `undone` are just the named credits that a block has undone and not made again."""
+    """Below `reached`, the entries with `undone` are just the named credits that a block has undone and not made again.
+
+    An older set's credit is shared by its payments. Their entries add up to it, unless that block credits the account again.
+    """
+    shared = {
+        (block.height, f"{credit.txid}:{credit.vout}"): None if any(again.account == account for again in block.credits) else credit.amount
+        for block in record.blocks
+        for credit in block.undone
+        if block.height < reached and credit.account == account and not credit.payment
+    }
+    entries = [entry for _, entry in _entries(record) if "undone" in entry and entry["height"] < reached]
+    for (height, output), amount in shared.items():
+        taken = sum(entry["undone"]["amount"] for entry in entries if (entry["height"], entry["vault_output"]) == (height, output))
+        yield amount in (None, taken), f"block {height} has undone {amount} sat of {output}, and the feed takes back {taken}"
     due = Counter(
         (block.height, *credit.payment.outpoint, credit.payment.customer, credit.amount, 0)
         for block in record.blocks
@@ -82,8 +95,9 @@ def _undone_entries(record: Record, account: str, reached: int) -> Iterator[tupl
     )
     told = Counter(
         (entry["height"], entry["txid"], entry["vout"], entry["undone"].get("customer"), entry["undone"]["amount"], entry["amount"])
-        for _, entry in _entries(record)
-        if "undone" in entry and entry["height"] < reached
+        for entry in entries
+        # A payment that is named after its credit was undone has a second such entry.
+        if not any(output == entry["vault_output"] and height <= entry["height"] for height, output in shared)
     )
     for credit in due | told:
         yield due[credit] == told[credit], f"blocks have undone {credit} {due[credit]} times, and the feed says so {told[credit]} times"

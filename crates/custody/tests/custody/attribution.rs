@@ -40,6 +40,16 @@ pub(crate) fn feed_so_far(bench: &Bench, node: Key) -> (Vec<FeedItem>, bool) {
     (items, false)
 }
 
+/// The whole feed, which must be the entries `before` a deep reorg, and then one for each of the `changes`: whether the credit counts.
+fn feed_after(bench: &mut Bench, before: &[FeedItem], changes: &[bool]) -> Vec<FeedItem> {
+    let feed = whole_feed(bench, shop());
+    let later = feed.strip_prefix(before).expect("an entry has changed");
+    let told = later.iter().map(|it| (it.outpoint, it.is_repeated, it.undone.is_none()));
+    let due = changes.iter().map(|&counts| (before[0].outpoint, counts, counts));
+    assert_eq!(Vec::from_iter(told), Vec::from_iter(due));
+    feed
+}
+
 /// It asks again while the node is unsure, as a client does.
 pub(crate) fn whole_feed(bench: &mut Bench, node: Key) -> Vec<FeedItem> {
     for _ in 0..50 {
@@ -239,7 +249,7 @@ fn a_deposit_with_a_memo_keeps_what_it_paid_if_it_is_mined_again_before_the_hand
         entry(&bench, shop(), deposit).unwrap().state,
         DepositState::Kept { height: Some(_), .. }
     ));
-    assert_eq!(whole_feed(&mut bench, shop()), feed);
+    let feed = feed_after(&mut bench, &feed, &[false]);
     bench.keeps_stale_blocks = false;
     wipe_the_shop(&mut bench);
     assert_eq!(feed_so_far(&bench, shop()).0, feed);
@@ -340,12 +350,12 @@ fn a_late_sighting_changes_no_final_reclaim() {
 }
 
 #[test]
-fn a_deep_reorg_changes_neither_the_feed_nor_whose_a_deposit_was_even_at_a_node_with_an_empty_disk() {
-    for fate in [Fate::MinedAgain, Fate::Replaced] {
+fn a_deep_reorg_changes_no_entry_of_the_feed_nor_whose_a_deposit_was_even_at_a_node_with_an_empty_disk() {
+    for (fate, changes) in [(Fate::MinedAgain, &[false, true][..]), (Fate::Replaced, &[false])] {
         let (mut bench, deposit, feed, before) = with_an_undone_payment(fate, true);
         mine(&mut bench, 4 + BURIED_DEPTH);
         seal_offers(&mut bench, shop());
-        assert_eq!(whole_feed(&mut bench, shop()), feed);
+        let feed = feed_after(&mut bench, &feed, changes);
         let told = statuses(&bench, &deposit).remove(0);
         let facts = |it: &DepositStatus| (it.announcement, it.paid, it.mined_at, it.is_provisional);
         assert_eq!(facts(&told), facts(&before));
@@ -374,7 +384,7 @@ fn a_node_whose_server_lacks_an_undone_payment_is_unsure_whose_it_was_until_a_pe
 
     send_undone_transactions(&mut bench, peer(), shop());
 
-    assert_eq!(whole_feed(&mut bench, shop()), feed);
+    feed_after(&mut bench, &feed, &[false]);
 }
 
 #[test]
@@ -390,7 +400,8 @@ fn a_payment_that_is_replaced_before_any_block_has_sighted_it_still_gets_its_cus
     tell_of(&mut bench, miner, &[truth]);
     seal_offers(&mut bench, miner);
 
-    assert_eq!(customers(&mut bench, shop()), [(false, None), (true, Some(7))]);
+    assert_eq!(customers(&mut bench, shop()), [(false, None), (false, None), (true, Some(7)), (false, None)]);
+    assert!(whole_feed(&mut bench, shop()).iter().skip(1).step_by(2).all(|it| it.undone.is_some()));
     assert!(!statuses(&bench, &deposit)[0].is_provisional);
     assert_eq!(offer(&mut bench, shop()).sightings, []);
 }
@@ -441,7 +452,7 @@ fn a_deposit_with_a_memo_stays_in_a_new_nodes_feed_although_it_was_mined_again_a
     bench.ledger.mine_privately([(*payment).clone()]);
     wipe_the_shop(&mut bench);
 
-    assert_eq!((feed.len(), whole_feed(&mut bench, shop())), (1, feed));
+    assert_eq!(feed_after(&mut bench, &feed, &[false]).len(), 2);
 }
 
 #[test]
@@ -467,8 +478,11 @@ fn the_feed_lists_what_a_second_credit_adds_once_others_have_repaid_the_advance(
     save(&mut bench, &payment);
 
     let feed = whole_feed(&mut bench, shop());
-    let listed = Vec::from_iter(feed.iter().map(|it| (it.outpoint, it.is_repeated)));
-    assert_eq!(listed, [(undone, false), (other, false), (undone, true)]);
+    let listed = Vec::from_iter(feed.iter().map(|it| (it.outpoint, it.undone.is_some(), it.is_repeated)));
+    assert_eq!(
+        listed,
+        [(undone, false, false), (undone, true, false), (other, false, false), (undone, false, true)]
+    );
     let gained: Sats = feed.iter().map(|it| it.amount.saturating_sub(it.repaid)).sum();
     assert_eq!(gained, bench.chain.account(account(1).key()).balance);
     wipe_the_shop(&mut bench);
@@ -481,9 +495,9 @@ fn the_migration_mends_a_feed_of_the_last_release_and_keeps_its_cursors() {
     let (mut bench, _, early, _) = with_an_undone_payment(Fate::MinedAgain, false);
     seal_offers(&mut bench, shop());
     let feed = whole_feed(&mut bench, shop());
-    assert_eq!(customers(&mut bench, shop()), [(false, None), (true, Some(7))]);
+    assert_eq!(customers(&mut bench, shop()), [(false, None), (false, None), (true, Some(7)), (false, None)]);
     let disk = MemoryStore::shared();
-    let is_sighting = |key: &[u8]| key[32..40] == feed[1].next.height.0.to_be_bytes();
+    let is_sighting = |key: &[u8]| key[32..40] == feed[2].next.height.0.to_be_bytes();
     for (table, key, value) in bench.stores[&peer()].rows() {
         if table != "deposits/claims" && !(table == "deposits/feed" && is_sighting(&key)) {
             disk.put(table, key, Some(value));

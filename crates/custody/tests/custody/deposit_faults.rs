@@ -230,6 +230,14 @@ impl Trial {
         let once = self.feed.iter().filter(|it| it.is_attributed || it.is_repeated);
         let gained: Sats = once.map(|it| it.amount.saturating_sub(it.repaid)).sum();
         assert_eq!(gained, self.bench.chain.account(account(1).key()).balance, "seed {}", self.seed);
+        let rows = BTreeMap::from_iter(self.feed.iter().map(|it| (it.outpoint, it.amount)));
+        let standing = gained.saturating_sub(self.bench.chain.sealed_advance(account(1).key()));
+        assert_eq!(
+            rows.into_values().sum::<Sats>(),
+            standing,
+            "seed {}: customers' books are wrong",
+            self.seed
+        );
         self.heights.keys().filter(|&&(_, is_undone)| is_undone).count()
     }
 }

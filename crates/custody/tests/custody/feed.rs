@@ -92,7 +92,7 @@ fn a_miner_can_neither_claim_a_payment_for_its_own_number_nor_have_it_listed_twi
 }
 
 #[test]
-fn a_payment_that_is_forwarded_again_after_a_deep_reorg_keeps_its_one_entry() {
+fn a_payment_that_is_forwarded_again_after_a_deep_reorg_is_saved_once_and_counts_again() {
     let (mut bench, saved) = with_an_undone_forward();
     let items = feed(&bench, shop());
     assert_eq!(items.iter().map(|it| it.amount).sum::<Sats>(), saved[0].1 + saved[1].1);
@@ -101,7 +101,10 @@ fn a_payment_that_is_forwarded_again_after_a_deep_reorg_keeps_its_one_entry() {
     bench.save(&[]);
 
     assert!(bench.chain.advanced() < saved[1].1, "the second payment was not forwarded again");
-    assert_eq!((&feed(&bench, shop()), pending(&bench)), (&items, vec![]));
+    let (before, items) = (items, feed(&bench, shop()));
+    let (same, [again]) = items.split_at(before.len()) else { panic!("{items:?}") };
+    assert_eq!((same, pending(&bench)), (&before[..], vec![]));
+    assert_eq!((again.outpoint, again.is_repeated, again.repaid), (saved[1].0.outpoint, true, again.amount));
     wipe_the_shop(&mut bench);
     assert_eq!((feed(&bench, shop()), pending(&bench)), (items, vec![]));
 }

@@ -12,6 +12,7 @@ use primitives::{BasaltHeight, Epoch, Key, Millis, Sats};
 use store::{MemoryStore, Store};
 use vault::RECLAIM_AFTER_BLOCKS;
 
+use crate::attribution::whole_feed;
 use crate::bench::{Bench, COIN};
 use crate::deposit_answers::{peer, wipe_the_shop};
 use crate::deposit_log::{customer, of_sightings, offer, paid, seal_offers};
@@ -344,40 +345,108 @@ fn the_feed_takes_an_undone_credit_back_so_a_payment_that_replaces_it_counts_onc
     }
 }
 
-#[test]
-#[should_panic(expected = "the feed still counts it")]
-fn the_feed_takes_back_an_undone_credit_of_an_older_set_too() {
+/// The same for a set from before version 3, with the deposit's sighting and transaction. The sighting is sealed if it `is_sighted`.
+fn with_an_undone_deposit_of_an_older_set(is_sighted: bool) -> (Bench, Sighting, bitcoin::Transaction) {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let fork = bench.ledger.height();
-    pay_to(&mut bench, 0, customer(7), 400_000);
+    let deposit = pay_to(&mut bench, 0, customer(7), 400_000);
     mine(&mut bench, 1);
-    seal_offers(&mut bench, shop());
+    if is_sighted {
+        seal_offers(&mut bench, shop());
+    }
     save(&mut bench);
 
+    let (sighting, payment) =
+        (paid(&bench, &deposit), bench.ledger.transaction(&deposit.outpoint.txid).unwrap().clone());
     bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
     bench.ledger.clear_mempool();
     bench.run(Millis(1_000));
     bench.save(&[]);
     bench.run(Millis(2_000));
-
     assert!(bench.chain.sealed_advance(owner()) > Sats::ZERO);
-    assert_eq!(feed(&bench, shop()).pop().unwrap().amount, Sats::ZERO, "the feed still counts it");
+    (bench, sighting, payment)
+}
+
+/// Whether each entry is `saved` and whether it is `repeated`, with its amount and what it takes back.
+fn story(items: &[FeedItem]) -> Vec<(bool, bool, Sats, Option<Undone>)> {
+    items.iter().map(|it| (it.is_attributed, it.is_repeated, it.amount, it.undone)).collect()
+}
+
+/// A node that has lost its disk gives the same `items`, from every cursor.
+fn assert_is_final(bench: &mut Bench, items: &[FeedItem]) {
+    wipe_the_shop(bench);
+    assert_eq!(whole_feed(bench, shop()), items);
+    for (read, item) in (1..).zip(items) {
+        assert_eq!(feed_from(bench, shop(), item.next, 1), items[read..]);
+    }
+}
+
+/// Mines the `payment` again in a dearer market, and returns what its second credit is.
+fn credit_again(bench: &mut Bench, payment: bitcoin::Transaction) -> Sats {
+    bench.ledger.mine_privately([payment]);
+    bench.set_market(9);
+    mine(bench, 3);
+    save(bench);
+    bench.chain.last_sealed_credit().unwrap().amount
+}
+
+#[test]
+fn the_feed_takes_back_an_undone_credit_of_an_older_set_too() {
+    let (mut bench, sighting, payment) = with_an_undone_deposit_of_an_older_set(true);
+    let first = bench.chain.sealed_advance(owner());
+    let undone = (false, false, Sats::ZERO, Some(Undone { customer: Some(7), amount: first }));
+    assert_eq!(story(&feed(&bench, shop())), [(true, false, first, None), undone]);
+
+    let second = credit_again(&mut bench, payment);
+
+    let items = feed(&bench, shop());
+    assert_eq!(story(&items), [(true, false, first, None), undone, (false, true, second, None)]);
+    assert!(items.iter().all(|it| it.outpoint == sighting.outpoint) && items[2].repaid == second);
+    assert_is_final(&mut bench, &items);
+}
+
+#[test]
+fn a_sighting_that_is_sealed_after_the_rewind_does_not_make_its_deposit_count() {
+    for is_credited_again in [false, true] {
+        let (mut bench, sighting, payment) = with_an_undone_deposit_of_an_older_set(false);
+        let first = bench.chain.sealed_advance(owner());
+        let second = is_credited_again.then(|| credit_again(&mut bench, payment));
+
+        bench.grow_with(of_sightings(&[sighting]));
+        bench.save(&[]);
+        bench.run(Millis(2_000));
+
+        let items = feed(&bench, shop());
+        let undone = |customer| (false, false, Sats::ZERO, Some(Undone { customer, amount: first }));
+        let repeated = second.map(|it| (false, true, it, None));
+        let before = [(false, false, first, None), undone(None)].into_iter().chain(repeated);
+        let after = [(true, false, first, None), repeated.unwrap_or(undone(Some(7)))];
+        assert_eq!(story(&items), Vec::from_iter(before.chain(after)));
+        assert_is_final(&mut bench, &items);
+    }
 }
 
 #[test]
 fn a_store_of_release_0_4_0_gets_the_entries_of_its_old_rewinds() {
-    let (mut bench, _) = with_an_undone_deposit();
-    let (before, store) = (feed(&bench, shop()), MemoryStore::shared());
-    for (table, key, value) in bench.stores[&shop()].rows() {
-        if !["deposits/undone-credits", "deposits/rewinds-read"].contains(&table) {
-            store.put(table, key, Some(value));
+    let new_tables = [
+        "deposits/undone-credits",
+        "deposits/rewinds-read",
+        "deposits/feed-rewinds",
+        "deposits/rewound-credits",
+    ];
+    for mut bench in [with_an_undone_deposit().0, with_an_undone_deposit_of_an_older_set(true).0] {
+        let (before, store) = (feed(&bench, shop()), MemoryStore::shared());
+        for (table, key, value) in bench.stores[&shop()].rows() {
+            if !new_tables.contains(&table) {
+                store.put(table, key, Some(value));
+            }
         }
+
+        bench.restart(chain::testing::producer(3), store);
+        bench.run(Millis(2_000));
+
+        assert_eq!((before.len(), feed(&bench, shop())), (2, before));
     }
-
-    bench.restart(chain::testing::producer(3), store);
-    bench.run(Millis(2_000));
-
-    assert_eq!((before.len(), feed(&bench, shop())), (2, before));
 }
 
 #[test]

@@ -3,6 +3,9 @@
 //! A credit names only the account. Whose payment it was is known for good once a true claim is sealed too, so
 //! a deposit is listed in full at the later of the two. Neither Basalt's best chain nor what one node has seen may count, or the feed would
 //! differ from node to node, and from day to day. A node that cannot tell yet ends its page there.
+//!
+//! A deposit's last entry says what it counts for. So a rewind gives an entry to each deposit of a credit, every later credit gives one, and
+//! a deposit that is named late gets one more if it no longer counts for its first credit.
 
 use std::cell::LazyCell;
 
@@ -15,9 +18,10 @@ use super::answers::Attribution;
 use super::attribution::may_attribute;
 use super::claims::Claim;
 use super::feed::{Kind, Row};
+use super::rewinds::Rewinds;
 use crate::credits;
 use crate::status::deposits::{DepositState, Reader};
-use crate::status::feed::{FeedItem, FeedPart, FeedPlace, MOST_READS};
+use crate::status::feed::{FeedItem, FeedPart, FeedPlace, MOST_READS, Undone};
 
 /// This node cannot tell yet what a row says.
 struct Unsure;
@@ -38,6 +42,14 @@ fn repeated(row: &Row, outpoint: OutPoint, amount: Sats, repaid: Sats, next: Fee
     }
 }
 
+fn undone(row: &Row, outpoint: OutPoint, undone: Undone, next: FeedPlace) -> FeedItem {
+    FeedItem {
+        is_repeated: false,
+        undone: Some(undone),
+        ..repeated(row, outpoint, Sats::ZERO, Sats::ZERO, next)
+    }
+}
+
 impl Reader<'_> {
     /// The released part of the feed, none of which lies above the block `until`.
     pub(crate) fn released_feed(
@@ -47,15 +59,18 @@ impl Reader<'_> {
         until: Height,
         limit: usize,
     ) -> FeedPart {
+        if self.log.credits.may_lack_a_rewind(self.chain) {
+            return FeedPart { items: Vec::new(), next: from, has_more: true, is_waiting: true };
+        }
         let (feed, shares) = (&self.log.released_feed, self.tracker.records.shares());
         let (mut items, mut next, mut reads, mut unsure_at) = (Vec::new(), from, 0, None);
         while let Some(row) = feed.row_from(account, next.height, next.record) {
             let place = |share| FeedPlace { height: row.height, record: row.record, share };
             let repeats_a_named_credit = self.repeats_a_named_credit(&row);
             let deposits = match row.kind {
-                Kind::Credit if repeats_a_named_credit => vec![row.output],
-                Kind::Credit => shares.of(account, row.output).collect(),
-                Kind::Sighting => vec![row.output],
+                Kind::Credit | Kind::Undone(_) if repeats_a_named_credit => vec![row.output],
+                Kind::Credit | Kind::Undone(_) => shares.of(account, row.output).collect(),
+                Kind::Sighting => vec![row.output; 1 + usize::from(self.chain.has_undone_any_credit())],
             };
             let credit = LazyCell::new(|| {
                 let Found(block) = self.chain.block_at(row.height) else { return None };
@@ -70,6 +85,7 @@ impl Reader<'_> {
                 // It reads on beyond the end of the page, so that the later payments are traced together with the first.
                 let first = self.tracker.records.credited_in(account, deposit);
                 let item = match (row.kind, first) {
+                    (Kind::Undone(amount), _) => self.undoing(&row, amount, deposit, first, place(share + 1)),
                     (Kind::Credit, _) if repeats_a_named_credit => credit
                         .as_ref()
                         .map(|it| {
@@ -87,6 +103,9 @@ impl Reader<'_> {
                         .map(|it| self.repeat(&row, it, deposit, place(share + 1)))
                         .ok_or(Unsure),
                     (Kind::Sighting, Some(first)) if !self.may_name_customer(&row, first) => Ok(None),
+                    (Kind::Sighting, Some(first)) if share > 0 => self
+                        .item(&row, deposit, first, place(share + 1))
+                        .map(|saved| self.correction(&row, saved?)),
                     (_, Some(first)) => self.item(&row, deposit, first, place(share + 1)),
                     (_, None) => Ok(None),
                 };
@@ -104,8 +123,7 @@ impl Reader<'_> {
 
     /// Whether `row` is for a deposit with a memo whose first credit named it, and which a deep reorg has had older rules read again.
     ///
-    /// No node looks for the blocks of such a deposit, so its entry must follow from the credit alone. It is listed even if it adds nothing
-    /// to the balance, since the feed has said that the first credit was undone.
+    /// No node looks for the blocks of such a deposit, so its entry must follow from the credit alone.
     fn repeats_a_named_credit(&self, row: &Row) -> bool {
         let first = self.chain.undone_credit(row.output, row.account);
         first.is_some_and(|it| it.credit.payment.is_some() && it.undone_at <= row.height)
@@ -118,13 +136,70 @@ impl Reader<'_> {
             && credits::first(&*self.tracker.store, row.output, row.account).is_none()
     }
 
-    /// What a second `credit` has brought for a deposit, unless all of that has repaid the advance that the first one left.
+    /// What the credit for the vault's `output` has for a deposit that a forward has brought there.
+    fn share_of(&self, account: Key, deposit: OutPoint, output: OutPoint) -> Option<Sats> {
+        self.tracker.records.arrivals(deposit, account).iter().find(|it| it.output == output)?.credited.ok()
+    }
+
+    /// The last block up to that of `row` that has made or undone a credit for a forwarded `deposit`, whether it has made it, and for which
+    /// output. A block's rewind comes before its credits.
+    fn last_change(&self, row: &Row, deposit: OutPoint) -> Option<((Height, bool), OutPoint)> {
+        let (rewinds, arrivals) =
+            (Rewinds(&*self.tracker.store), self.tracker.records.arrivals(deposit, row.account));
+        let change = |output| Some((rewinds.last_change(row.account, output, row.height)?, output));
+        arrivals.iter().filter_map(|it| change(it.output)).max()
+    }
+
+    /// The entry of a deposit whose credit of `amount` the block of `row` has undone, unless it also credits another forward of it.
+    /// Its first credit is in the block `credited_in`.
+    fn undoing(
+        &self,
+        row: &Row,
+        amount: Sats,
+        deposit: OutPoint,
+        credited_in: Option<Height>,
+        next: FeedPlace,
+    ) -> Result<Option<FeedItem>, Unsure> {
+        if deposit == row.output {
+            return Ok(Some(undone(row, deposit, Undone { customer: None, amount }, next)));
+        }
+        if self.last_change(row, deposit).is_some_and(|((_, counts), _)| counts) {
+            return Ok(None);
+        }
+        let (amount, first) =
+            self.share_of(row.account, deposit, row.output).zip(credited_in).ok_or(Unsure)?;
+        let is_in_time =
+            |block| block <= first || (block <= row.height && may_attribute(self.chain, first, block));
+        let customer = match self.attribution(deposit, row.account) {
+            Attribution::Unsure => return Err(Unsure),
+            Attribution::By(Claim { sighting, block }) if is_in_time(block) => sighting.customer,
+            Attribution::By(_) | Attribution::Unclaimed => None,
+        };
+        Ok(Some(undone(row, deposit, Undone { customer, amount }, next)))
+    }
+
+    /// What must follow the entry that the late sighting in `row` gives a deposit, since that has the amount of its first credit.
+    fn correction(&self, row: &Row, saved: FeedItem) -> Option<FeedItem> {
+        let FeedItem { outpoint, customer, next, .. } = saved;
+        let ((block, counts), output) = self.last_change(row, outpoint)?;
+        let (row, amount) = (&Row { output, ..*row }, self.share_of(row.account, outpoint, output)?);
+        if counts {
+            // The balance has had it already.
+            (amount != saved.amount).then(|| repeated(row, outpoint, amount, amount, next))
+        } else {
+            // The rewind of this very block has its own entry still to come.
+            (block < row.height)
+                .then(|| undone(row, outpoint, Undone { customer, amount: saved.amount }, next))
+        }
+    }
+
+    /// What a second `credit` has brought for a deposit. All of that may have repaid the advance that the first one left.
     fn repeat(&self, row: &Row, credit: &Credit, outpoint: OutPoint, next: FeedPlace) -> Option<FeedItem> {
         let arrivals = self.tracker.records.arrivals(outpoint, row.account);
         let arrival = arrivals.iter().find(|it| it.output == row.output)?;
         let amount = if outpoint == row.output { credit.amount } else { arrival.credited.ok()? };
         let repaid = self.chain.repaid_by(credit).saturating_sub(arrival.ahead);
-        (repaid < amount).then(|| repeated(row, outpoint, amount, repaid, next))
+        Some(repeated(row, outpoint, amount, repaid.min(amount), next))
     }
 
     /// What `row` says of a deposit, if anything. It is the deposit's first credit, which is in the block `credited_in`, or a later sighting.

@@ -9,10 +9,11 @@ use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Lookup::Found;
 use chain::{Body, Chain, Credit, Sighted};
-use primitives::{Height, Key, codec};
+use primitives::{Height, Key, Sats, codec};
 use store::{SharedStore, Store, Table};
 
 use super::claims::Claim;
+use super::rewinds::Rewinds;
 use crate::credits::Credits;
 use crate::records::Records;
 
@@ -26,12 +27,12 @@ const RECORDS_AT_ONCE: usize = 2_048;
 /// A block that names nobody is not worth a write. After a restart, up to this many are read again.
 const NOTE_EVERY_BLOCKS: u64 = 256;
 
-/// One credit or sighting.
+/// One credit, sighting or undone credit.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Row {
     pub(crate) account: Key,
     pub(crate) height: Height,
-    /// Its place among the block's credits and then its sightings.
+    /// Its place among the block's credits, then its sightings, and then what it has undone.
     pub(crate) record: u32,
     pub(crate) kind: Kind,
     #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
@@ -44,6 +45,8 @@ pub(crate) enum Kind {
     Credit,
     /// The output is a payment to a deposit address. What the block says of it may be false.
     Sighting,
+    /// The output is that of a credit of this amount, which the block has [undone](super::rewinds).
+    Undone(Sats),
 }
 
 pub struct Feed {
@@ -132,6 +135,7 @@ impl Feed {
                     (is_earlier(records.credited_in(account, output)) || has_unknown_credit(account))
                         && sighted.insert((account, output))
                 }
+                Kind::Undone(_) => false,
             };
             if is_news {
                 let row = Row { account, height, record, kind, output };
@@ -143,9 +147,10 @@ impl Feed {
 
     /// The account's first row at or after this place, in the blocks that have been read.
     pub(crate) fn row_from(&self, account: Key, height: Height, record: u32) -> Option<Row> {
-        ROWS.scan(&*self.store, &(account.0, (height, record.into())), 1)
-            .pop()
-            .filter(|it| it.account == account && it.height <= self.read)
+        let own = ROWS.scan(&*self.store, &(account.0, (height, record.into())), 1).pop();
+        let rows = own.into_iter().chain(Rewinds(&*self.store).row_from(account, height, record));
+        rows.filter(|it| it.account == account && it.height <= self.read)
+            .min_by_key(|it| (it.height, it.record))
     }
 }
 

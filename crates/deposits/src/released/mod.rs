@@ -4,7 +4,7 @@
 //! account and an output of the vault. [`arrivals`] and `shares` read its payments from the forward on Basalt. Whose they were travels apart,
 //! in *sightings* that consensus does not check, so each node must [`judge`] them by old Basalt blocks. `answers` and `entries` join the two.
 //!
-//! None of this may change an answer, since clients have stored them as final.
+//! None of this may change an answer, since clients have stored them as final. What a deep reorg undoes gets further entries.
 
 mod answers;
 pub mod arrivals;
@@ -18,6 +18,7 @@ pub(crate) mod hearsay;
 pub mod judge;
 mod offering;
 pub mod reclaims;
+pub(crate) mod rewinds;
 pub(crate) mod shares;
 pub(crate) mod sightings;
 mod signed;
