@@ -33,7 +33,6 @@ Each entry now states what its deposit counts for, and the client sets its row t
 
 A rewind comes before its block's credits, but no cursor lies between `H-0-0` and the first credit. So the undone entries come last, from record 1,000,000 on, and a payment that the same block credits again has none. No old cursor moves.
 
-## What stays open
+## Older sets
 
-A credit of a set from before version 3 names no payment, and the feed has no entry for its undoing. Its payments are known only from Basalt blocks that the reorg has removed.
-`the_feed_takes_back_an_undone_credit_of_an_older_set_too` is expected to fail.
+A credit of a set from before version 3 names no payment, and at first the feed had no entry for its undoing. [It now has](bugs/older-sets-undone-credit-stays-in-the-feed.md).
