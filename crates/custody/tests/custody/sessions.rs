@@ -107,6 +107,22 @@ fn the_next_nonces_are_asked_for_before_the_payout_is_signed() {
 }
 
 #[test]
+fn after_a_quick_payout_the_next_is_proposed_alone_and_the_rest_follows_even_if_it_stalls() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[50_000]);
+    bench.run(Millis(600));
+    bench.intercepts = Box::new(|from, _| from == device(0).key());
+    bench.save(&[50_000]);
+    assert!(matches!(bench.intercepted[..], [(_, _, Message::SessionProposal(_))]));
+
+    bench.run(Millis(100));
+    assert!(matches!(
+        bench.intercepted[1..],
+        [(_, _, Message::NonceRequest(_)), (_, _, Message::Report(report))] if report.signing == Some(1)
+    ));
+}
+
+#[test]
 fn a_withdrawal_that_needs_more_inputs_than_the_script_has_room_for_is_paid_in_one_block() {
     let mut bench = Bench::new(&[COIN; 600]);
     bench.save(&[500 * COIN]);
