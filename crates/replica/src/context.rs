@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub(crate) peers: Peers,
     pub(crate) builds: Builds,
     pub(crate) outbox: Outbox,
+    /// This device's proposals to its own key. It judges them once they have left for the other signers.
+    pub(crate) own_proposals: Vec<custody::Event>,
     pub(crate) compactor: Compactor,
     /// The places of the requests that reorgs have returned to the mempool.
     requeued: BTreeSet<Place>,
@@ -58,6 +60,7 @@ impl Context {
             peers: Peers::default(),
             builds: Builds::default(),
             outbox: Outbox::default(),
+            own_proposals: Vec::new(),
             compactor: Compactor::default(),
             requeued: BTreeSet::new(),
             genesis,
@@ -141,7 +144,8 @@ impl Context {
         let compact = self.compactor.compact(&block, &self.chain);
         if self.add_block(block.clone(), now)? {
             // It goes to all peers, since those in the gossip mesh may be the ones that would keep it out of an election.
-            let peers = Vec::from_iter(self.peers.keys().copied());
+            // The devices come first, since the members hear of it from them.
+            let peers = [self.peers.devices(), self.peers.ids_where(|_, it| it.device.is_none())].concat();
             if let Some(compact) = compact {
                 self.spread_compact(peers, compact, now);
             } else {

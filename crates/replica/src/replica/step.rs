@@ -16,7 +16,11 @@ impl Replica {
     /// Whatever the actions depend on is on disk by then. After an error nothing may leave the process.
     pub fn flush(&mut self, now: Now) -> Result<Vec<Action>, StoreError> {
         self.advance_clock(now);
+        for proposal in std::mem::take(&mut self.proposals_sent) {
+            self.tell_custody(proposal, now);
+        }
         self.step(now);
+        self.proposals_sent = std::mem::take(&mut self.cx.own_proposals);
         // The routine write waits for a step in which it delays nothing, unless none comes.
         let slack = if self.cx.outbox.is_empty() { Millis::ZERO } else { WRITE_INTERVAL };
         if now.steady >= self.write_at + slack || self.store.has_backlog() {
@@ -44,6 +48,7 @@ impl Replica {
         let lapsing = [self.sealing.next_wake(), Some(self.downloader.next_wake())];
         let timers = [
             next_win,
+            (!self.proposals_sent.is_empty()).then_some(steady),
             next_retry.map(|at| steady + at.since(self.stepped_at.wall)),
             lapsing.into_iter().flatten().filter(|&at| at > steady).min(),
             self.cx.custody.next_wake(),

@@ -92,8 +92,8 @@ impl Asking {
 pub(super) struct Pace {
     /// How many challenges its last one served.
     pub(super) challenges: usize,
-    /// The tip's height, and when the node reached it.
-    tip: (Height, Millis),
+    /// The heights of the tip and of the sealed block, and when the node reached them.
+    tip: ([Height; 2], Millis),
 }
 
 impl Pace {
@@ -102,8 +102,9 @@ impl Pace {
         if !cx.keys.is_device() {
             return ROLL_CALL_GAP;
         }
-        if self.tip.0 != cx.chain.tip().height {
-            self.tip = (cx.chain.tip().height, now);
+        let heights = [cx.chain.tip().height, cx.chain.sealed().height];
+        if self.tip.0 != heights {
+            self.tip = (heights, now);
         }
         let alone = DEVICE_ROLL_CALL_GAP + Millis(self.challenges.saturating_sub(1) as u64);
         let gap = share(cx, alone.min(BUSY_ROLL_CALL_GAP), now);

@@ -158,3 +158,18 @@ fn a_device_that_seldom_calls_leaves_the_rest_of_that_rate_and_an_eager_one_take
 fn a_device_with_one_challenge_to_serve_calls_twice_as_often() {
     assert_eq!(calls_in_a_second(&[], |_, _| {}), 200);
 }
+
+#[test]
+fn a_device_rests_from_roll_calls_after_a_seal_as_it_does_after_a_block() {
+    let calls = |seals: bool| {
+        calls_in_a_second(&[], |harness, step| {
+            let message = match step {
+                0..12 => Direct::Block(harness.grow(1).remove(0)),
+                700 if seals => Direct::Seal(harness.network.seal_deep(&mut harness.theirs)),
+                _ => return,
+            };
+            harness.replica.handle(Event::Direct { from: PEER, bytes: message.encode() }, harness.now);
+        })
+    };
+    assert!(calls(true) < calls(false));
+}
