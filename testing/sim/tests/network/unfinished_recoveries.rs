@@ -84,6 +84,8 @@ fn devices_that_have_run_since_the_founding_pay_in_an_emergency_although_they_ha
     lose_between_seals(cluster, &hosts(2..5));
     let producer = cluster.producers().next().unwrap();
     trial.users.withdraw(cluster, producer, 0, Sats(50_000)).unwrap();
+    // Unless the members have attested a block beyond the seal, the two warm devices bring the others back without floors.
+    run_until(cluster, |it| chain(it, FIRST).deep().height > chain(it, FIRST).sealed().height.plus(1));
     strand_three_floors(cluster);
     cluster.call(HostId(2), |it, _| it.operator().confirm_disk().unwrap());
     let paid = |it: &Cluster| it.replica(FIRST).unwrap().custody().basalt().baton().unwrap().paid;
