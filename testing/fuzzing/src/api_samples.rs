@@ -54,7 +54,7 @@ fn of(schema: &Value, field: (&str, &str), choice: usize, depth: usize) -> Value
 fn text((schema, field): (&str, &str)) -> String {
     let key = account(0).key();
     match field {
-        "account" | "coordinator" | "signer" | "spender" | "to" => Bech32Key(key).to_string(),
+        "account" | "coordinator" | "signer" | "spender" | "spends_for" | "to" => Bech32Key(key).to_string(),
         "key" if schema == "Account" => Bech32Key(key).to_string(),
         "address" => api::address_of(&recipient(0)).expect("the script has an address"),
         "baton" | "deposit" | "outpoint" | "output" | "payment" | "pending_next" | "vault_output" => {
