@@ -52,6 +52,7 @@ or at random at the peak. The higher `free_backlog` was release 0.4.0 with that 
 
 | | Version 3 | A `free_backlog` of 24,000 | In steps | Limit |
 |---|---|---|---|---|
+| Mean fee at the peak, over the plain one, on two seeds | 1.96, 4.05 | 1.000, 1.002 | 1.003, 1.039 | 1 |
 | 50,000 at an idle baton: blocks, and empty ones | 28, 10 | 16, 0 | 17, 0 | 16, 0 |
 | Their mean wait from submission, in blocks | 12.3 | 8.4 | 8.9 | 8.3 |
 | Their mean fee, over the plain one | 1.51 | 1.31 | 1.69 | 1 |
@@ -59,6 +60,9 @@ or at random at the peak. The higher `free_backlog` was release 0.4.0 with that 
 | The jump at an idle baton: let in, and BTC lost | 12,001, 5.55 | 28,001, 12.96 | 12,038, 5.57 | |
 | The same at a moving baton | 10,937, 5.05 | 26,668, 12.34 | 11,494, 5.32 | |
 | Let into a stalled queue | 12,001 | 28,001 | 12,001 | |
+
+On three new seeds the chosen rule's mean fee at the peak was 1.010, 1.003 and 1.019. Two more floods took 16 blocks each, and the wallet paid a list of 30,000 in 11, with none empty.
+At the peak the mean wait from submission was 1.9 to 2.1 blocks under all three rules, since those users offered any fee.
 
 The limit is the count over the 3,219 payments that fit in a payout. The first payout holds only what eight Larkspur blocks have recorded, and whether that reaches 1,715 decides between 16 blocks and 17.
 The loss is what the withdrawals at the old price cost beyond their fees, if all are paid at the new one. We raised the daily limit for that, which would otherwise have stopped the payouts at 5 BTC.

@@ -3,6 +3,8 @@
     python3 journal/prototypes/price_rules.py [DRAWS]
 
 A step is one Larkspur block. The payer is ideal: each Basalt block pays all that is saved and fits, and posts the market's rate.
+The rule `higher` lost to `stated`. Any build plays it on real processes with `free_backlog = 24000` in genesis. It met both targets there,
+but a jump from 5 to 1,500 sat/vB cost the reserve 12.96 BTC, against 5.57.
 """
 
 import random
