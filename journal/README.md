@@ -38,6 +38,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 
 - [fee-limit](fee-limit.md): fee outputs, one pending payout and a daily limit, in place of rules that signers had to remember.
 - [prices](prices.md): fees that follow the market, and what a reorg of a price does.
+- [mined-count](mined-count.md): why producers state how many withdrawals are mined, in steps, and why a higher `free_backlog` lost.
 - [request-fees](request-fees.md): what a request pays, floods that pay, and repricing.
 - [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
 - [planner-order](planner-order.md): what a payout does first, and signers that upgrade at different times.
@@ -59,6 +60,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [lasting-connectors](lasting-connectors.md): four connectors for each set in place of spares, and raising a forward whatever the estimates say.
 - [chained-forwards](chained-forwards.md): a forward that a reorg has left behind another, and who pays for moving it.
 - [burst-of-deposits](burst-of-deposits.md): what held a burst to 500 deposits a block, and how a large block is read in parts.
+- [connectors-for-bursts](connectors-for-bursts.md): six more connectors that take only full forwards, and why new addresses were no limit.
 - [joint-forwards-outside-halts](joint-forwards-outside-halts.md): an older set's deposits can go by the baton's connector, in turns.
 - [deposits-in-the-log](deposits-in-the-log.md): watches and sightings in blocks, in place of a second replication protocol.
 - [log-of-credits](log-of-credits.md): a deposit is final when its credit is sealed, and what older sets still need.
@@ -76,6 +78,8 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [election](election.md): how the devices could steal the vault, the three locks against it, and why a slow election is now void by a rule of the chain.
 - [replacing-devices](replacing-devices.md): who approves a new device, and why signers and not blocks keep it to one seat at a time.
 - [references](references.md): each reference once, by a rule of the chain.
+- [marks-of-letter-case](marks-of-letter-case.md): why a reference in mixed case cancels a mark on the chain, and seven options that lost.
+- [delays-in-a-lag](delays-in-a-lag.md): why miners hold spenders and approvals while the chain lags, and why counting Basalt's blocks is not enough.
 - [upgrade](upgrade.md): changing the rules of a network that is running.
 - [second-rules](second-rules.md): what version 2 of the rules changed.
 - [fourth-rules](fourth-rules.md): why the payout's new plan needed version 4 of the rules.
@@ -89,6 +93,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [supply](supply.md): a check, apart from the executor, that no block mints.
 - [lottery](lottery.md): what stands in for proof of work.
 - [storage](storage.md): the chain's state, in memory and on disk.
+- [a-block-costs-what-it-holds](a-block-costs-what-it-holds.md): why no block goes over the mempool or the unsealed chain, and which steps are still long.
 
 ## A node
 
@@ -116,6 +121,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [serving-second-round](serving-second-round.md): profiles of reads, signed requests and floods, and what each repair gained.
 - [serving-third-round](serving-third-round.md): the pace of roll calls, a device that hangs, and why signatures are not checked in batches.
 - [serving-fourth-round](serving-fourth-round.md): a stall of long answers, why mimalloc and LTO stay out, and why three speed targets are missed.
+- [sharing-events](sharing-events.md): describing each event once, for thousands of streams.
 - [slow-devices](slow-devices.md): devices that take as long as hardware, and the hot key.
 - [posing-as-basalt](posing-as-basalt.md): what a lying Basalt server can get signed, why the signer asks who runs it, and the memory that a hacked node can use.
 - [signer-process](signer-process.md): the keys in a process with no listener, where to cut a node in two, and the pause.
@@ -125,6 +131,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [segments](segments.md): a store for five years, in sorted files that never change.
 - [replaying-history](replaying-history.md): which signatures a new node may skip, and what else made catching up slow.
 - [joining](joining.md): a snapshot that Basalt vouches for, and a race with the replay in place of a timeout.
+- [joining-over-a-lossy-link](joining-over-a-lossy-link.md): more connections, where loss keeps each one slow.
 - [pruning](pruning.md): keep what a node would hold that joined two weeks ago, and leave the rest out of one merge.
 - [not-kept-is-not-no](not-kept-is-not-no.md): a lookup has three answers, so that a block which a node no longer keeps is never taken for an absent one.
 - [keeping-blocks-for-a-handover](keeping-blocks-for-a-handover.md): why a pruning node copies whole Basalt blocks once a handover is late.

@@ -319,7 +319,7 @@ The project's [README](../../README.md) lists the ones that remain.
 - [five-lost-devices-end-seals](five-lost-devices-end-seals.md): open: five lost devices end seals, and a smaller quorum let one liar deny a saved withdrawal.
 - [rented-hashrate-voids-elections](rented-hashrate-voids-elections.md): open: one rented epoch voids all later elections, and forgetting it broke the bound on theft.
 - [old-build-catches-up-for-ever](old-build-catches-up-for-ever.md): a batch could span a change of the rules.
-- [amendment-blocks-another](amendment-blocks-another.md): open: a waiting amendment holds every other back for up to a week.
+- [amendment-blocks-another](amendment-blocks-another.md): a waiting amendment held every other back for up to a week.
 - [lab-reads-two-moments](lab-reads-two-moments.md): the lab failed sound runs, because it read Basalt and the balances after its closing state.
 - [slips-that-look-sound](slips-that-look-sound.md): five faults of the wallet that we first left open, since they look like sound use.
 - [amount-cut-before-a-number](amount-cut-before-a-number.md): `1,25` before a column of numbers was paid as 1 BTC.
@@ -415,7 +415,7 @@ The project's [README](../../README.md) lists the ones that remain.
 - [false-branch-blocks-failover](false-branch-blocks-failover.md): after a server had shown a longer false branch, no other could take over.
 - [hostile-connector-retires-a-set](hostile-connector-retires-a-set.md): partly open: one device could end the forwarding of a set whose deposits waited.
 - [lowered-mark-takes-back-a-deadline](lowered-mark-takes-back-a-deadline.md): a device could lower its Basalt mark under a word that a roll call had counted.
-- [last-approver-shortens-the-notice](last-approver-shortens-the-notice.md): open: a hostile last approver can wait until the chain's time lags.
+- [last-approver-shortens-the-notice](last-approver-shortens-the-notice.md): a hostile last approver could wait until the chain's time lagged. With a hostile miner this is open.
 - [audit-fails-an-honest-emergency](audit-fails-an-honest-emergency.md): the audit demanded a new final block, which an emergency does not make.
 - [redeposit-to-an-address-that-is-not-good](redeposit-to-an-address-that-is-not-good.md): `redeposit` locked a payment for another week while seals had stopped.
 - [scan-takes-a-thief-for-a-set](scan-takes-a-thief-for-a-set.md): after a theft, every scan at a node that was not ready failed.
@@ -457,7 +457,7 @@ The project's [README](../../README.md) lists the ones that remain.
 - [idle-price-raises-the-next-bid](idle-price-raises-the-next-bid.md): a price that was no longer needed made the next payout bid four times the market.
 - [joined-node-calls-deposits-stolen](joined-node-calls-deposits-stolen.md): a node that had joined called honest deposits stolen.
 - [joining-forgets-an-override](joining-forgets-an-override.md): a node that joined by snapshot forgot a waiting override.
-- [lagging-chain-doubles-a-spenders-limit](lagging-chain-doubles-a-spenders-limit.md): while the chain's time catches up, a spender takes twice its daily limit. This is open.
+- [lagging-chain-doubles-a-spenders-limit](lagging-chain-doubles-a-spenders-limit.md): while the chain's time catches up, a spender could take twice its daily limit. With a hostile miner this is open.
 - [late-handover-stops-pruning-nodes](late-handover-stops-pruning-nodes.md): a late handover stopped every node whose Basalt server pruned.
 - [late-start-gives-addresses-no-time](late-start-gives-addresses-no-time.md): after a late start, every address was good for no time.
 - [leads-about-lists-and-the-outbox](leads-about-lists-and-the-outbox.md): five leads about lists and the outbox.
@@ -522,3 +522,10 @@ The project's [README](../../README.md) lists the ones that remain.
 - [second-line-ends-basalt](second-line-ends-basalt.md): a second line of greeting ended the simulated Basalt.
 - [forward-waits-for-itself](forward-waits-for-itself.md): a forward waited for itself to move the one behind it.
 - [informed-founder-never-founds](informed-founder-never-founds.md): a founder that was informed after a deadline never became warm.
+- [override-beside-a-copy](override-beside-a-copy.md): an override beside a running copy of the key was lost if its seal came late.
+- [waiting-requests-stall-a-returning-quorum](waiting-requests-stall-a-returning-quorum.md): waiting requests kept a returning quorum from paying.
+- [catching-up-takes-the-square-of-the-outage](catching-up-takes-the-square-of-the-outage.md): a quorum's return took time in the square of its absence.
+- [few-withdrawals-wait-for-more](few-withdrawals-wait-for-more.md): late in a long gap, a few withdrawals waited for more before they joined the payout.
+- [older-sets-undone-credit-stays-in-the-feed](older-sets-undone-credit-stays-in-the-feed.md): the feed did not take back an older set's undone credit.
+- [stream-spends-its-clients-calls](stream-spends-its-clients-calls.md): a stream of deposits got its client's calls refused.
+- [slow-link-rests-every-peer](slow-link-rests-every-peer.md): on a slow link a joining node rested every peer.
