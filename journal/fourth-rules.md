@@ -16,7 +16,7 @@ Every signer builds each payout for itself and compares the txid. If two builds 
 
 The plan follows the rules at the block that the payout relies on. A node of 0.4.0 halts before the first such block, so it never sees a payout that it would build otherwise. The payout that posts the version is already planned by it, so a network that one of these bugs has stopped can amend its way out.
 
-These four change no format. [The mined count](mined-count.md) and [an amendment that need not wait](bugs/amendment-blocks-another.md#fixed-under-version-4) joined the version later. For the four, the books, the audit and the judges check bounds and rebuild no plan, so the judges learned only that a genesis of version 7 starts under version 4.
+These four change no format. [The mined count](mined-count.md), [the marks of letter case](marks-of-letter-case.md) and [an amendment that need not wait](bugs/amendment-blocks-another.md#fixed-under-version-4) joined the version later. For the four, the books, the audit and the judges check bounds and rebuild no plan, so the judges learned only that a genesis of version 7 starts under version 4.
 
 ## What it costs
 

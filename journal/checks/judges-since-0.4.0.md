@@ -1,0 +1,39 @@
+# The judges since release 0.4.0
+
+Someone who wrote none of them read every change from 8185d515 to e4fddca3 in the scenarios, the oracle, the checker, the reader, the promise harness and the simulation's own code. No scenario had changed.
+
+## Looser, and restored
+
+| Change | What was wrong, and what holds now |
+|---|---|
+| A refused retry of `--new` in the harness | The wallet may now refuse a retry and name the first payment. The client followed that, took any state of any request for success, and recorded nothing. The call is now recorded, and `wallet_once` judges it. The refusal must come in a retry, and name a recorded request for that very recipient. If `status` ends with a state, it must be that request's, it must be `paid`, and the command must have succeeded or been killed. A test plants five faults. |
+| A halt for unknown rules on genesis 6 in the checker | The excuse itself is right, since release 0.4.0 must stop before version 4, and it allows fewer alarms than that for 0.3.0. But both took any node without an upgrade for a released one. Followers always run the new build, and so does every node unless the scenario has `from_release`. Neither is excused now. The test covers genesis 5 to 7, and `baton_lost`. A spare device that is installed new is still taken for an old one. |
+
+## Promises that are weaker, and stay so
+
+Each gave way to the fix of a worse bug, and has its step in the changelog or the guide. No check of the harness changed with them.
+
+| Promise | What it lost | Why it cannot be restored |
+|---|---|---|
+| 90 | `deposits --wait --amount` takes only the exact amount. It used to take anything over half. | The old rule succeeded on a stranger's deposit when the awaited one was never made. A sender that takes its fee out of the amount must now be followed by its txid. The check still demands the very payment. |
+| 340 | A node that has joined says `not_ready` to lists, streams and unknown txids until it has searched the older Basalt blocks. | Until then it could only leave out payments that can be reclaimed, which is a wrong answer. The feed is not held up. |
+| 389 | A list with a row that a deleted block has used is no longer refused whole. The other rows are paid, and the command fails. | The old rule broke the promise that any list can be finished on any machine. The test still demands the failure, the advice and no second payment. One thing is really lost: if that reference named another payment, a node with the block would have stopped the whole list. |
+
+## As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The feed's judges in the harness and the simulation | Stricter. Both now demand an entry for each undone credit. |
+| Promises 73, 91, 222, 321 and 341 | Each says more than it did. |
+| The reader's proof of a balance | Stricter. It checks the snapshot's Basalt block. |
+| The simulation's lookups with `at_hand` | They give what the old lookups gave. |
+| The harness's payers, with `--total` and `--allow-high-fee` | The wallet now demands both for those commands. The checks are unchanged. |
+| Version 4 in the oracle, the reader and the upgrades | They follow the new genesis. |
+
+One loss of coverage came with that. The seeds from 30,000,000 now found their networks under version 4, so no seed founds one as release 0.4.0 did.
+
+## The test that had never run
+
+`the_same_holds_for_many_more_seeds` plays 36 seeds, and is ignored. We started it at 759684af, but it had not ended after 25 minutes of processor time on two cores. So it still has no verdict, and wants more than the "several minutes" that it claims unless it has many cores.
+
+The stricter checker passed a small rolling upgrade from release 0.4.0. The stricter `wallet_once` has run only on planted records.
