@@ -112,4 +112,6 @@ Which block it is follows from Larkspur's lottery, which the seed does not fix, 
 We played each build once more, on seven busy cores. **Both ended at block 47,** with 1,274 and 1,283 s of CPU time, and 117 and 116 vB for each swept UTXO. The second recycle took two blocks in both.
 The first took two blocks and four. In the slower one the machine was at its busiest, and a sweep took 1.4 s to sign against 0.3 s later in the same run. The bids were the same, and no sweep had to be replaced.
 
-So the CPU time follows the length, at about 3 s for each further second. The first six runs kept no logs, so for them this is an inference, and three early ends against none is a run of luck that we cannot rule out as a real difference. Compare CPU times only between runs that ended at the same block.
+Twelve more runs on the quiet machine, with seeds 9471 and 9533, settled it. Every recycle took its ideal two blocks with either build. Release 0.4.0 took 282 to 325 s, and the later builds 260 to 303.
+
+So the CPU time follows the length, at about 3 s for each further second. The first six runs kept no logs, so for them this is an inference, and their difference in vB is unexplained. Compare CPU times only between runs that ended at the same block.

@@ -147,3 +147,94 @@ The oracle held every promise over 15,657 withdrawals, with no probe running. **
 Each step from a block to its payout took 6 to 25 ms where a message takes one, and one machine cannot say why, because there the signers wait for each other's cores.
 With each signer on a machine of its own again, and with the clocks kept in step this time: which part of each step is the network, which is work that stands before a send, and which is a queue?
 And how much of it do the changes below take away? The same 36 machines are the fewest that answer it.
+
+### The runs
+
+    RUST_LOG=node=debug,timeline=trace larkspur spread host hard-hours --epoch-blocks 60 --hours 0.8 --nodes 985 --speed 20 --share-derivations --seed 8421 …
+    scripts/timeline LOGS_OF_EACH_HOST --from-height 48 --to-height 110
+
+The machines were laid out as before. Each set its clock by the first machine's about once a second, which kept most within a millisecond. A round trip through the tunnels took 2 ms, and 3.8 ms at the 90th percentile.
+*Before* is release 0.4.0. *After* has the changes below and [blocks that cost only what they hold](a-block-costs-what-it-holds.md), but neither the new surcharge nor the further connectors. The builds played three seeds in turn on the same machines.
+Only the first run went on to its end, and every promise held. We stopped the others after five minutes, during a second recycle. All their withdrawals had been paid once and in order, and their closing books went unchecked.
+
+| Seeds 8421, 8422 and 8423 | Before | After | Limit |
+|---|---|---|---|
+| Median over 30 to 46 payouts, ms | 69, 162, 122 | 149\*, 126, 98 | 14 |
+| The same from block 70 on, over 12 to 28, ms | 68, 74, 83 | 137\*, 61, 69 | 14 |
+| From the proposal until half the shares are made, ms | 7.1, 7.9, 5.9 | 5.7, 5.0, 5.7 | 1.5 |
+| Median signing wait of a withdrawal, ms | 70, 168, 149 | 150\*, 79, 124 | 14 |
+| Its slowest 1%, s | 19, 23, 36 | 8, 7, 63 | |
+| Mean wait, blocks | 1.11, 1.17, 1.70 | 1.38, 1.44, 1.80 | |
+| The least that one baton could reach | 1.11, 1.12, 1.67 | 1.36, 1.43, 1.75 | |
+| From submission to depth 12, median minutes of chain time | 9, 11, 11 | 11, 9, 9 | |
+| From submission until it is mined, likewise | 14, 18, 28 | 18, 18, 30 | |
+| Its slowest 1% | 25, 27, 52 | 31, 32, 47 | |
+
+\* Our script lost hold of three clocks in this run. The largest pool's ran 50 ms ahead, so each of its blocks waited that long for its slot.
+
+**The target of 28 ms is missed.** Of the earlier 112 ms, about 40 went away once the clocks were set. The changes seem to save 10 to 15 ms more, but two pairs of runs on these machines cannot prove that. The waits in blocks and minutes follow from where Basalt's reorg and long gaps fell.
+
+### When the machines finished each phase
+
+The first two columns are seed 8422 from block 70 on. The third is the later build on the same machines with seed 8423 and **only the 35 signers** (`--nodes 20`), from block 48 on. Each cell says when half, 90% and all had finished, in milliseconds after the block.
+
+| Phase | Before | After | After, with no other nodes |
+|---|---|---|---|
+| A signer follows the block | 5, 9, 10 | 5, 8, 11 | 5, 7, 11 |
+| A member attests | 8, 10, 10 | 7, 9, 9 | 6, 8, 8 |
+| The leader proposes the seal | 10 | 8 | 8 |
+| A device prevotes | 14, 15, 21 | 11, 12, 14 | 11, 11, 11 |
+| A device precommits | 26, 27, 28 | 20, 21, 24 | 14, 15, 15 |
+| A signer has the seal | 36, 38, 42 | 32, 35, 52 | 21, 22, 25 |
+| The coordinator proposes the payout | 35 | 32 | 21 |
+| A signer has made its share | 42, 43, 46 | 37, 41, 42 | 26, 28, 29 |
+| The coordinator has combined them | 56 | 44 | 33 |
+| Basalt's acceptance is back | 71 | 58 | 45 |
+| Any node follows the block | 43, 94, 314 | 53, 117, 265 | |
+| Any node has the seal | 104, 155, 414 | 119, 178, 331 | |
+
+| % of the time | Computing | Sending | Disk | Waiting for a core or a lock | Waiting for others |
+|---|---|---|---|---|---|
+| Devices, before | 8 | 18 | 1 | 2 | 71 |
+| Devices, after | 7 | 9 | 2 | 2 | 81 |
+| Members, before | 3 | 14 | 0 | 1 | 83 |
+| Members, after | 3 | 14 | 0 | 1 | 82 |
+| Devices, with no other nodes | 27 | 21 | 4 | 0 | 48 |
+
+A few slow payouts weigh heavily in these shares.
+
+### What we changed
+
+We read single rounds step by step. No step computes for long: in a profile, planning a payout took 0.4 ms, judging it 0.5, and summing and combining 0.3 each. These machines take two or three times that. The waste was in the order of things.
+The changes were measured together, since each is smaller than the difference between two runs. The last column has what stood on the path in the traced rounds of 0.4.0.
+
+| What stood on the path | Change | It took |
+|---|---|---|
+| The coordinator judged its own proposal before it sent it. | It does so in the next step. | 1.5 ms |
+| A small job ran before the messages of its step were handed over. | The messages go first. | not seen apart |
+| A request for the next nonces and a report went out ahead of each proposal. Every signer made nonces and answered while it should have been signing. | Where payouts take under 75 ms, both follow Basalt's answer or that time. A payout that comes hard on another then needs a round trip for nonces. | 1 ms at each signer, and twice the packets |
+| The first roll call after a seal makes every device sync its record, and came in the middle of the payout. | Devices call only every 40 ms after a seal too. An answer can then come that much later. | 1 ms. About 31% of shares met a sync before, and 27% after, so this gains little. |
+| Gossip reached the sockets before the attestation beside it, and votes and blocks left in the order of the peers' names. | Direct messages go first. Votes go first to the leader, and a new block to the devices. | about 1 ms until the proposal |
+
+Nothing leaves before its record is on disk, as before, and no message has changed. Two tests cover the order of the votes and the rest after a seal, and one the proposal that goes alone. The order within the driver and the network's thread has none.
+
+### Why the last ones were last
+
+- **Small members had no cores of their own.** With seeds 8422 and 8423 the first committee's quorum needed members that ran among the plain producers, with a fourteenth of a core. Until the handover, payouts then took 100 to 250 ms although every other share was made within 20. We first took that for lost packets. It is why the medians from block 70 on are lower.
+- **Other tenants.** The host took up to a third of some machines' time, and a bare quorum waits for the worst device. On one set of machines it took up to 41%, and both builds needed 360 to 530 ms, so we threw those runs away. For the runs above we gave the quietest machines to the devices that stay up.
+- **The payouts that are proposed seconds after their seals have two causes.** We looked at every wait of over a second in the six runs. Mostly the pending payout was full, and always so with the later build.
+  The other cause is the staged reorg of Basalt. In a trial run it put the handover back into the mempool with sweeps on top, and Basalt asked 662,711 sat of a replacement that offered 248,338. [The ceiling](stormy-backlog.md#the-ceiling) then held new withdrawals for 12 s, until they were enough to pay that.
+  Two more runs of 0.4.0 had such waits, of 19 and 23 s, just after their reorgs. We left that as it is, since a quicker eviction would pay three times the market. The logs of the run at 687ac52a are gone, but it staged the same reorg.
+
+### What stands in the way now
+
+Without the other 965 nodes the wait is 45 ms, so they cost about 15, nearly all in the two rounds of votes. Their gossip of the block fills the tunnels and the cores that the signers share with them just then.
+Of the 45 ms, 13 pass between the last signature and Basalt's answer. The simulated Basalt must take in a payout of a thousand outputs or more, which the limit of 14 ms left out. The other 32 are eight messages and three syncs, each of which waits for the slowest of up to eleven machines.
+
+| Option | It would save, by estimate | Why not now |
+|---|---|---|
+| Propose the payout with the precommit, and have signers hold it until the seal | 5 ms | The members would still wait for the seal. A seal that stalls would also run the session's timers out, and get honest signers blamed. |
+| Pass a block on before checking its requests | 1.5 ms | An honest device could be banned for a miner's bad block. |
+| Gossip a block later | up to 15 ms here | Every miner would work longer on a stale tip. A real signer does not share its link with 27 other nodes. |
+
+Together they would not reach 28 ms on these machines. At real speed, 60 ms make one withdrawal in 10,000 miss a block.

@@ -11,6 +11,9 @@ At 2,500 an hour it lies about 5% over the bid, which a gap of two or three bloc
 **Fix.** A replacement may always pay what it takes to replace the payout alone, up to the rate at which every signer would still sign a larger one. That leaves nothing over for a child, so the ceiling holds for those as before.
 Devices of 0.4.0 refuse the rise as wasteful, and a coordinator would take them for stallers. So it is allowed from version 4 of the rules, and a network under version 3 keeps the wait.
 
+**The gain.** On a quiet machine of 32 cores, in turn with `--epoch-blocks 300 --seed 9533`, the slowest signing wait fell from 58, 532 and 802 ms to 239, 89 and 61. The host disturbed the third run of 0.4.0. We kept no log of the 239 ms, so **one run in three still misses the target of 120 ms,** for a cause that we do not know.
+The p99 wait was 1, 1 and 2 blocks against 2, 1 and 1. It is 2 whenever a Basalt block falls within the 30 ms in which a large Larkspur block is sealed and signed. All the vault's fees were 8.4 to 8.6 million sat before, and 8.5 to 8.7 after.
+
 **What it costs.** Each rise is paid again on every byte that is added later. [Custody's bench](../stormy-backlog.md#the-problem) played the same seeds with and without the fix. `WITHOUT=attacks,pins,rises,eager,spread` gives the calm market.
 
 | Load, seeds | Blocks lost for each withdrawal, before | After | Fees over the market, before | After |
