@@ -37,6 +37,6 @@ Reading the old rule showed one more fault. A newcomer replaced the pending forw
 
 ## What is left
 
-Four stale forwards still hold a set, but the last two need a rise of the market by several times. Before the amendment, this build asks for no spare.
+Four stale forwards still hold a set, but the last two need a rise of the market by several times. Before the amendment, this build asks for no spare, which [was a mistake](bugs/stale-forward-holds-the-only-connector.md).
 The turns of [aged deposits](aged-deposits.md) stay, since they also search for a hidden reclaim.
 The lab's block 0 has only the coins that its scenario names, so there the first payout makes the connectors.

@@ -528,4 +528,5 @@ The project's [README](../../README.md) lists the ones that remain.
 - [few-withdrawals-wait-for-more](few-withdrawals-wait-for-more.md): late in a long gap, a few withdrawals waited for more before they joined the payout.
 - [older-sets-undone-credit-stays-in-the-feed](older-sets-undone-credit-stays-in-the-feed.md): the feed did not take back an older set's undone credit.
 - [stream-spends-its-clients-calls](stream-spends-its-clients-calls.md): a stream of deposits got its client's calls refused.
+- [stale-forward-holds-the-only-connector](stale-forward-holds-the-only-connector.md): before version 3, a stale forward held a set's only connector for good.
 - [slow-link-rests-every-peer](slow-link-rests-every-peer.md): on a slow link a joining node rested every peer.

@@ -32,6 +32,19 @@ Each gave way to the fix of a worse bug, and has its step in the changelog or th
 
 One loss of coverage came with that. The seeds from 30,000,000 now found their networks under version 4, so no seed founds one as release 0.4.0 did.
 
+## Changes that came with the work on speed
+
+Someone who wrote none of these read them, and did not run them with faults planted.
+
+| Change | Verdict |
+|---|---|
+| The oracle follows the mined count, the marks of letter case and ten connectors | It applies each only under version 4, and also checks the count's step and cap. |
+| Promise 262 allows one waiting amendment *of each kind* under version 4 | It is weaker, and that is the fix. Fee settings keep their week, and only new rules may overtake them. |
+| A held Basalt server also holds for a poll that was already open | Stricter. |
+| Two stories stop two devices for good only while neither alone holds the newest seal | Their assertions are unchanged. The moment that they now avoid needs an operator who names the absent seats, which is another story's subject. |
+| The story of devices that have run since the founding waits for a block beyond the seal | Without that it took no floors, and so tested nothing. |
+| The spender's outage lasts 110 s in place of an hour | The request must wait out the lag, which an hour would make too slow. Two new tests keep the hour: one finds that nothing is spent, and one is expected to fail with a hostile miner. |
+
 ## The test that had never run
 
 `the_same_holds_for_many_more_seeds` plays 36 seeds, and is ignored. We started it at 759684af, but it had not ended after 25 minutes of processor time on two cores. So it still has no verdict, and wants more than the "several minutes" that it claims unless it has many cores.

@@ -96,6 +96,11 @@ impl<'a> Connectors<'a> {
         free.filter(|_| can_pay_alone || held < OPEN).map(|&(coin, _)| coin)
     }
 
+    /// Whether a stale forward holds each of them.
+    pub(super) fn are_all_held_up(&self) -> bool {
+        self.all.iter().all(|(_, spender)| spender.is_some_and(|it| self.market.is_stale(it)))
+    }
+
     /// The one whose forward is cheapest to replace. One that is on its way counts only if the newcomers `may_evict` such a one.
     ///
     /// One that pays the estimate and that a block has left out is left alone until it is raised. Each replacement would start that wait again.

@@ -177,7 +177,7 @@ fn a_hostile_device_cannot_split_a_blocks_deposits_among_all_the_connectors() {
     assert_eq!([0, 1].map(|place| verdict(&mut bench, &[deposit], place, 3)), [Ok(()), refused]);
 }
 
-// Before version 3 of the rules, the coordinators of release 0.3.0 ask for spares.
+// Before version 3 of the rules, coordinators ask for spares.
 
 fn payout_for_a_spare(bench: &Bench) -> Result<Transaction, Refusal> {
     bench.signed_for(Terms::Payout(PayoutTerms { connector_for: Some(Epoch(0)), ..bench.payout_terms() }))

@@ -53,6 +53,22 @@ fn tiny_payments_and_a_small_rise_hold_up_no_later_deposit_and_cost_it_nothing()
 }
 
 #[test]
+fn where_the_rules_give_a_set_one_connector_one_payout_makes_the_later_deposit_a_spare() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let tiny = forwarded(&mut bench, 300, 1_600);
+    bench.set_market(8);
+    mine_slowly(&mut bench, BLOCKS_TO_ARRIVE);
+    let payouts = |bench: &Bench| bench.witness().basalt().baton().unwrap().number;
+    let before = payouts(&bench);
+
+    let later = pay(&mut bench, 0, 1, COIN, Sats(6_000));
+    mine_slowly(&mut bench, 2 * BLOCKS_TO_ARRIVE);
+
+    assert!(has_arrived(&bench, &later) && !has_arrived(&bench, &tiny[0]));
+    assert_eq!(payouts(&bench), before + 1);
+}
+
+#[test]
 fn a_large_deposit_is_put_in_no_forward_that_it_could_not_leave() {
     let mut bench = lasting();
     let large = pay_as_customer(&mut bench, COIN);

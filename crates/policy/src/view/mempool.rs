@@ -9,7 +9,7 @@ use books::basalt::{Estimate, MempoolSnapshot, PendingPayout};
 use books::baton::{Baton, FIRST_PAYMENT};
 use books::ledger::Books;
 use books::undone::UndonePayouts;
-use primitives::{BasaltHeight, FeeRate};
+use primitives::{BasaltHeight, Epoch, FeeRate};
 use store::Store;
 
 /// An estimate expires once a poll has failed this many Basalt blocks after it, or none has come by the next. Each block makes a node poll.
@@ -107,6 +107,8 @@ pub struct MempoolView<'a> {
     pub left_out: FeeRate,
     /// Whether deposits wait for a forward. Only a coordinator sets it.
     pub has_deposits: bool,
+    /// The set whose deposits wait for a spare connector. Only a coordinator sets it.
+    pub awaiting_spare: Option<Epoch>,
     /// What sweeps bid to stay ahead of a rising market, or else zero. Only a device sets it.
     pub sweeps_ahead: FeeRate,
 }
@@ -148,6 +150,7 @@ impl Mempool {
             missed: 0,
             left_out: FeeRate::ZERO,
             has_deposits: false,
+            awaiting_spare: None,
             sweeps_ahead: FeeRate::ZERO,
         };
         let snapshot = empty.with(books, snapshot.payout.as_ref());
