@@ -26,7 +26,7 @@ The figures on this page are single runs. All nodes shared six cores with compil
 | Unsealed | 19 s | 10.3 s | | 4.6 s | 0.33 s |
 
 In *split* the replica waited 3.9 s for a core, and in *stopped* 6.5 s. Most of the rest is its wait for the threads that check signatures, which were as short of cores.
-Twice the blocks took 2.3 times the CPU, where 0.4.0 took 3.8 times. The targets were 3, 10 and 8 s, and these runs show only the first to be met.
+Twice the blocks took 2.3 times the CPU, where 0.4.0 took 3.8 times. The targets were 3, 10 and 8 s, and these runs show only the first to be met. [Runs in turn on a quiet machine](checks/speed-at-the-limits.md) agree, and show no gain for *unsealed*.
 
 ## The mempool
 

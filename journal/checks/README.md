@@ -53,3 +53,4 @@ Each entry records an independent test, a review or a set of runs, on the code o
 - [the-target](the-target.md): a busy day on five years' state, with an upgrade, a spike, a power cut and joins.
 - [power-and-links](power-and-links.md): real losses of power, and joining over a poor link.
 - [judges-since-0.4.0](judges-since-0.4.0.md): a review of every change to the judges, with two demands restored and three promises that stay weaker.
+- [speed-at-the-limits](speed-at-the-limits.md): outages, floods, a burst of deposits and many streams, timed in turn with release 0.4.0.

@@ -47,6 +47,6 @@ Someone who wrote none of these read them, and did not run them with faults plan
 
 ## The test that had never run
 
-`the_same_holds_for_many_more_seeds` plays 36 seeds, and is ignored. We started it at 759684af, but it had not ended after 25 minutes of processor time on two cores. So it still has no verdict, and wants more than the "several minutes" that it claims unless it has many cores.
+`the_same_holds_for_many_more_seeds` plays 36 seeds, and is ignored. A first run on two cores gave no verdict in over 25 minutes of processor time. At 584729ee it passed, in 163 s on 18 threads.
 
 The stricter checker passed a small rolling upgrade from release 0.4.0. The stricter `wallet_once` has run only on planted records.
