@@ -35,11 +35,24 @@ The gains were not taken apart here. Each entry has single runs of its changes, 
 
 ## The burst's failed check
 
-**The first run of the new build ended with "withdrawals were not paid once and in order", and we have not traced that.** All its deposits had been credited. Only its last line was kept.
+**The first run of the new build ended with "withdrawals were not paid once and in order", and we cannot prove why.** All its deposits had been credited. Only its last line was kept.
 
 That check demanded that 1,800 withdrawals be paid in the order in which the script had sent them. We promise the order in which blocks record them. These had no nonces, and a miner takes such requests as they reach it, so the check can fail with no fault. But it would have failed in the same words for a repeat or a gap.
 
-We played the same seed five more times on a crowded machine, and compared the payments with the node's queue too. Each run paid every withdrawal once, in the order of the queue and of sending. So a harmless order of arrival is our guess, and no more.
+We played the same seed five more times on a crowded machine, and compared the payments with the node's queue too. Each run paid every withdrawal once, in the order of the queue and of sending.
+
+We then looked for a change of order by itself, with a batch of 100 named withdrawals every 0.6 s through a follower, on crowded cores.
+
+| Build | Staging | Runs | Runs in which the queue differed from the order of sending |
+|---|---|---|---|
+| New | 150 s | 2 | 1, among 23,400 withdrawals |
+| 0.4.0 | 150 s | 2 | 0 |
+| New | 45 s on one core, with a random node frozen for 0.3 s at each batch | 2 | 0 |
+| 0.4.0 | The same | 2 | 1, among 6,400 |
+
+Both times, later requests overtook a group of 64, and every withdrawal was paid once, in the order of the queue. A batch of 100 is gossiped as messages of 64 and 36, which can reach a miner by different paths. That code is the same in both builds.
+
+After the first two rows we had suspected the new mempool. The last row shows that the change of order is old. It breaks no promise, and is the likely cause of the failed check. The API's guide now says that named requests can be recorded in any order, as the wallet's already did.
 
 ## The hard hour
 
