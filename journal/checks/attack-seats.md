@@ -34,7 +34,7 @@ But the bounds were not quite untouched. "17% and 24% of the total hashrate" mus
 | 25% | 18.7% | 29.3% |
 | 10% | 15.9% | 25.7% |
 
-Closing an election by its enrolled blocks would mend that, but an epoch's fixed height is built into everything. We corrected the documents and left the rule.
+Closing an election by its enrolled blocks would mend that, but an epoch's fixed height is built into everything. We corrected the documents and left the rule. Version 4 [mends it in part](../thin-elections.md).
 
 ## What held
 

@@ -22,6 +22,7 @@ from reader.encoding import Reader, account_name, le
 from reader.op_returns import Commitment, memo_script
 from reader.requests import Request
 from reader.script import RETURN, push
+from turnout import void_epochs
 
 GOLDEN = Path(__file__).parents[1] / "golden/data"
 KEYS = [PrivateKey.from_int(secret).public_key_xonly.format() for secret in range(1, 9)]
@@ -110,6 +111,15 @@ class MadeUpRun(unittest.TestCase):
 
     def in_force(self):
         return list(amendments_in(self.genesis, self.blocks).in_force)
+
+
+class ThinElections(MadeUpRun):
+    def test_one_that_few_blocks_decide_needs_a_higher_rate_under_version_4(self):
+        self.genesis["params"] |= dict(epoch_blocks=2_880, winners_percent=50, committee_size=1)
+        for rules, weight, void in (3, 1_100, []), (4, 1_100, [1]), (4, 1_140, []):
+            producers = [MEMBERS[0 if at < weight else 1 + at % 2].hex() for at in range(2_880)]
+            blocks = [self.blocks[0] | dict(slot=10 * at, producer=key, rules=rules) for at, key in enumerate(producers)]
+            self.assertEqual(list(void_epochs(self.genesis, blocks, elect(self.genesis, blocks))), void)
 
 
 class SecondRules(MadeUpRun):

@@ -8,6 +8,7 @@ from amendments import DailyLimits
 from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, needed, weight_of
 from encoding import key_of, unhex
 from reader.blocks import FIRST_RULES
+from reader.elections import least_percent
 from reader.mined import MinedCount
 from reader.op_returns import ForwardMemo, read_forward_entries, read_memo, read_wrapped_memo
 from reader.watches import price_of_addresses
@@ -135,7 +136,8 @@ class Elections:
         winners = heaviest((key, weight) for key, weight in tally.items() if key not in unenrolled)
         rate = weight_of(winners) * 86400 // max(1, block.slot - span[0].slot)
         self.drop_rates(block)
-        percent = min(params.min_rate_percent, 100 - math.isqrt(250_000 // length))
+        rules = block.annex.rules if block.annex else 0
+        percent = least_percent(params.min_rate_percent, length, rules, max(self.rates.values()), block.slot - span[0].slot)
         is_void = 100 * rate < percent * max(self.rates.values()) or not winners
         silent_blocks = sum(tally[key] for key, _ in self.voters.members if key in unenrolled)
         mine_on = 200 * (silent_blocks * 86400 // max(1, block.slot - span[0].slot)) >= percent * max(self.rates.values())

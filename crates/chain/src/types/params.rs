@@ -118,8 +118,17 @@ impl Params {
     /// `min_rate_percent`, but at most 1 − 5/√L for epochs of L blocks, so that luck does not void the short epochs of
     /// test networks. From 400 blocks on, that leaves 75 as it is.
     pub fn void_below_percent(&self) -> u64 {
-        let luck_percent = (500 * 500 / self.epoch_blocks.max(1)).isqrt();
-        100_u64.saturating_sub(luck_percent).min(self.min_rate_percent.into())
+        100_u64.saturating_sub(luck_percent(self.epoch_blocks)).min(self.min_rate_percent.into())
+    }
+
+    /// The same for an election whose winners would have had `usual_weight` at the usual rate.
+    ///
+    /// Keys that win nothing fill the epoch too, and in fewer blocks a miner's luck goes further. The percentage rises by as much,
+    /// but only as far as leaves an honest election room for its own luck.
+    pub fn void_below_percent_of(&self, usual_weight: u64) -> u64 {
+        let (least, luck) = (self.void_below_percent(), luck_percent(usual_weight));
+        let raised = least + luck.saturating_sub(luck_percent(self.epoch_blocks));
+        raised.min(100_u64.saturating_sub(luck)).max(least)
     }
 
     /// After this many Basalt blocks an unpaid withdrawal is *overdue*, and nothing may put the deadline off any further. It is a week
@@ -151,4 +160,9 @@ impl Params {
     pub fn closing_height(&self, epoch: Epoch) -> Height {
         Height(self.epoch_blocks.saturating_mul(epoch.0.into()))
     }
+}
+
+/// Five standard deviations of a count of blocks, as a percentage of that count.
+fn luck_percent(blocks: u64) -> u64 {
+    (500 * 500 / blocks.max(1)).isqrt()
 }

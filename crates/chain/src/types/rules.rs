@@ -105,6 +105,11 @@ impl Rules {
         self.includes(Self::THIRD)
     }
 
+    /// Whether an election that closes under them needs [a higher rate](super::Params::void_below_percent_of) if few blocks decide it.
+    pub fn guards_thin_elections(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether a set gets several connectors with the baton, and none on request.
     pub fn gives_lasting_connectors(self) -> bool {
         self.includes(Self::THIRD)
