@@ -54,6 +54,8 @@ pub(super) struct Entry {
     pub(super) arrived_at: Height,
     /// If it is a cancellation, the request that has made way for it.
     pub(super) displaced: Option<Arc<CheckedRequest>>,
+    /// Another key's request that had this place before this one's signer took it.
+    pub(super) ousted: Option<Arc<CheckedRequest>>,
 }
 
 impl Class {

@@ -27,16 +27,16 @@ impl Mempool {
         let suspects = self.perishable.take_suspects(tip.height.minus(1));
         let mut stale = self.entries_of(suspects);
         stale.retain(|it| is_stale(it.request(), tip));
-        for Entry { place, checked, displaced, .. } in Vec::from_iter(stale.into_iter().cloned()) {
+        for Entry { place, checked, ousted, .. } in Vec::from_iter(stale.into_iter().cloned()) {
             match self.signatures.best(&checked, tip) {
                 Some(next) if next.request().last_height().is_some() => self.swap_signature(next, tip),
                 _ => self.remove(place),
             }
-            // A thief's cancellation has cost it nothing if its revocation comes first.
-            if let Some(displaced) = displaced
+            // A thief's request has cost it nothing if its revocation comes first.
+            if let Some(ousted) = ousted
                 && spenders::is_revoked(tip.state, checked.request())
             {
-                self.restore(displaced, tip);
+                self.restore(ousted, tip);
             }
         }
     }
@@ -50,12 +50,12 @@ impl Mempool {
         _ = self.entries.entry(place).and_modify(|entry| entry.arrival = arrival);
     }
 
-    /// Takes back a request that had made way for a cancellation, if its place is free and it is still of use.
-    fn restore(&mut self, displaced: Arc<CheckedRequest>, tip: Admission<'_>) {
-        let (request, room) = (displaced.request(), Room::of_new(displaced.request()));
+    /// Takes back a request that had made way for a revoked key's, if its place is free and it is still of use.
+    fn restore(&mut self, ousted: Arc<CheckedRequest>, tip: Admission<'_>) {
+        let (request, room) = (ousted.request(), Room::of_new(ousted.request()));
         let has_place = !self.is_taken(request.place()) && !self.is_full(room);
         if has_place && tip.is_open(request) && !self.pays_the_vault(request) {
-            self.insert(displaced, room, tip);
+            self.insert(ousted, room, tip);
         }
     }
 

@@ -402,21 +402,39 @@ fn a_thiefs_signature_that_comes_to_be_held_gives_way_to_another_keys() {
     assert_eq!(mine(&net, &mut chain), [honest]);
 }
 
-/// Only what is saved is sure to stay, so the guide has the list run again after a revocation.
 #[test]
-fn a_payment_that_waits_for_a_lower_fee_gives_way_to_a_thiefs_and_can_be_sent_again_after_the_revocation() {
+fn a_payment_that_waits_for_a_lower_fee_and_has_made_way_for_a_thiefs_comes_back_with_the_revocation() {
+    let net = network(1_000);
+    let offering = |amount, most| Action::Withdraw { script: recipient(0), amount, max_fee: Sats(most) };
+    let honest = by(&net, 1, "rent", offering(Sats(9_000), 1));
+    let [loot, dearer] = [10_000, 20_000].map(|most| offering(Sats(5_000), most));
+    // The thief's later requests under that reference must not make the node forget whose place it was.
+    for thefts in [vec![transfer(5_000)], vec![transfer(5_000), Action::Cancel], vec![loot, dearer]] {
+        let mut chain = appointed(&net, LIMIT);
+        chain.submit(honest.clone()).unwrap();
+        thefts.into_iter().for_each(|it| _ = chain.submit(by(&net, 0, "rent", it)).unwrap());
+        assert_eq!(chain.request_of(cold(), honest.id()), None);
+
+        chain.submit(revoke(&net, 0)).unwrap();
+        assert_eq!(mine(&net, &mut chain), [revoke(&net, 0)]);
+
+        assert_eq!(chain.request_of(cold(), honest.id()), Some(honest.clone()), "the payment stays lost");
+    }
+}
+
+#[test]
+fn a_payment_that_its_own_key_has_cancelled_does_not_come_back_with_a_thiefs_revocation() {
     let net = network(1_000);
     let mut chain = appointed(&net, LIMIT);
     let cheap = Action::Withdraw { script: recipient(0), amount: Sats(9_000), max_fee: Sats(1) };
-    for request in [by(&net, 1, "rent", cheap), by(&net, 0, "rent", transfer(5_000)), revoke(&net, 0)] {
+    let cancel = by(&net, 1, "rent", Action::Cancel);
+    for request in [by(&net, 1, "rent", cheap), by(&net, 0, "rent", transfer(5_000)), cancel.clone()] {
         chain.submit(request).unwrap();
     }
-    assert_eq!(mine(&net, &mut chain), [revoke(&net, 0)]);
-    assert_eq!(chain.pending_count(), 0);
+    chain.submit(revoke(&net, 0)).unwrap();
 
-    let again = by(&net, 1, "rent", withdraw(9_000));
-    chain.submit(again.clone()).unwrap();
-    assert_eq!(mine(&net, &mut chain), [again]);
+    assert_eq!(mine(&net, &mut chain), [revoke(&net, 0), cancel]);
+    assert_eq!(chain.pending_count(), 0);
 }
 
 #[test]
