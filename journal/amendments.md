@@ -24,7 +24,7 @@ Signers differ in their newest seal, so a payout is built from the settings at t
 The books read Basalt alone, so the first payout under a new limit posts it in its commitment. The audit and the oracle check each payout's limit against the block on which it relies.
 
 - **It holds for the posting payout itself.** The design had it hold from the next Basalt block. But the limit is raised when the old one is used up or too small for the market, and then the posting payout could not be afforded.
-- **A new limit starts full.** If the buckets kept their levels, a cut from 5 BTC to 0.02 BTC with full buckets would stop payments for 250 days. The price is one more limit at once for each amendment, which both layers have approved a week before.
+- **A new limit starts full.** If the buckets kept their levels, a cut from 5 BTC to 0.02 BTC with full buckets would stop payments for 250 days. The price is one more limit at once for each amendment, which both layers have approved a week before. Version 4 [ends that](bugs/amendment-refills-the-limit.md).
 
 The judges in Python take a payout's limit from Larkspur's blocks and never from what it posts, so a forged or repeated posting refills nothing. Our first draft put that rule in their shared reader, where one mistake would have
 blinded both, so each now has its own. The formats page does not say that a change of one odd satoshi leaves both buckets as they are and is not posted. The judges took that from the oracle.

@@ -24,10 +24,11 @@ class Voters(NamedTuple):
 
 
 class KeptLimit(NamedTuple):
-    """The daily fee limit that holds for a payout, whether it starts full there, and what is wrong with what the payout posts."""
+    """The daily fee limit that holds for a payout, whether it is new there and then starts full, and what is wrong with what is posted."""
 
     sats: int
     is_new: bool
+    starts_full: bool
     error: str | None
 
 
@@ -81,7 +82,7 @@ class Amendments:
 
     def kept_limits(self, commitments: Iterable[Commitment]) -> Iterator[KeptLimit]:
         """One for each mined payout, in order. The limit follows from Larkspur's blocks, so a payout gains nothing by posting another."""
-        last = self.params["daily_fee_limit"]
+        last, rules = self.params["daily_fee_limit"], self.rules[0]
         for commitment in commitments:
             limit, posted, error = self.params_at(commitment.height)["daily_fee_limit"], commitment.daily_fee_limit, None
             # Each of the two buckets holds half, so an odd satoshi makes no other limit.
@@ -92,8 +93,8 @@ class Amendments:
                 error = "a posted limit is not in force"
             elif not is_new:
                 error = "a limit is posted again"
-            yield KeptLimit(limit, is_new, error)
-            last = limit
+            yield KeptLimit(limit, is_new, is_new and rules < 4, error)
+            last, rules = limit, max(version for since, version in self.rules.items() if since <= commitment.height)
 
 
 def amendments_in(genesis: dict[str, Any], blocks: list[dict[str, Any]]) -> Amendments:

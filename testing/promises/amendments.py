@@ -13,7 +13,7 @@ class DailyLimits:
         self.since = {0: params.daily_fee_limit}
         self.amended: dict[int, Fees] = {}
         # The version of the rules, and each recorded approval's height and signer with whether it was valid.
-        self.rules = rules
+        self.rules = self.first_rules = rules
         # Each later version, by the height of the block that brought it into force.
         self.amended_rules: dict[int, int] = {}
         self.recorded: list[tuple[int, str, bool]] = []
@@ -23,6 +23,9 @@ class DailyLimits:
 
     def at(self, height: int) -> int:
         return self.since[max(each for each in self.since if each <= height)]
+
+    def rules_at(self, height: int) -> int:
+        return max([self.first_rules, *(rules for since, rules in self.amended_rules.items() if since <= height)])
 
     def fees_at(self, height: int) -> Fees:
         opening = Fees(self.params.fee_cap, self.params.daily_fee_limit, self.params.reserve_target)

@@ -39,14 +39,14 @@ def approval(key, limit):
     return Request.read(Reader(bytes.fromhex(key) + le(0, 8) + action + le(0, 4) + bytes(64)))
 
 
-def record_of(payouts, limit=2 * LIMIT, approvers=None):
+def record_of(payouts, limit=2 * LIMIT, approvers=None, version=4):
     """Each payout is (the block on which it relies, its fee, the limit that it posts). `approvers` are by the height that records them."""
     approvers = {2: BOTH_LAYERS} if approvers is None else approvers
     blocks = [SimpleNamespace(height=at, slot=10 * at, producer=MEMBER, orphans=[], annex=None, basalt_height=0) for at in range(1, 36)]
     for block in blocks:
         block.withdrawals = block.fees_due = 0
         block.requests = [approval(key, limit) for key in approvers.get(block.height, [])]
-    genesis = {"version": 4, "committee": [{"key": MEMBER, "weight": 10}], "federation": {"devices": DEVICES}}
+    genesis = {"version": version, "committee": [{"key": MEMBER, "weight": 10}], "federation": {"devices": DEVICES}}
     txs = [SimpleNamespace(txid="0", ins=[], outs=[(10**10, VAULT)])]
     for height, fee, posted in payouts:
         commitment = Commitment(0, height, "00" * 32, 0, 5_000, 1_000, daily_fee_limit=posted)
@@ -117,6 +117,12 @@ class AmendedLimits(unittest.TestCase):
             self.assertEqual(broken([before, full, (20, limit // 2 // 144, None)], limit), [])
             self.assertEqual(broken([before, (IN_FORCE, limit // 2 + 1, limit)], limit), ["fee_limit"])
             self.assertEqual(broken([before, full, (20, limit // 2 // 144 + 1, None)], limit), ["fee_limit"])
+
+    def test_under_version_4_an_amended_limit_takes_over_what_was_spent(self):
+        before = (IN_FORCE - 1, HALF, None)
+        for limit, left in (2 * LIMIT, HALF + HALF // 144), (LIMIT // 2, 0):
+            self.assertEqual(broken([before, (IN_FORCE, left, limit)], limit, version=7), [])
+            self.assertEqual(broken([before, (IN_FORCE, left + 1, limit)], limit, version=7), ["fee_limit"])
 
     def test_a_posted_limit_that_no_amendment_allows_is_found_and_raises_nothing(self):
         for approvers in {}, {2: DEVICES + [STRANGER]}, {2: BOTH_LAYERS[1:]}, {10: DEVICES, 11: [MEMBER]}:

@@ -341,6 +341,11 @@ impl Books {
         &self.summary.limit
     }
 
+    /// The same for the next payout, if `daily_fee_limit` is in force at the block on which it relies.
+    pub fn limit_under(&self, daily_fee_limit: Sats) -> Limit {
+        self.summary.limit.under(daily_fee_limit, self.rules())
+    }
+
     /// The coins that `tx` would pay to the vault in the next block, unless it is one of the vault's own transactions.
     pub fn paid_by(&self, tx: &BasaltTx) -> Vec<Coin> {
         let baton = self.baton();

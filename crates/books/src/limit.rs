@@ -5,7 +5,7 @@
 //! signed is therefore still left when it is mined, however long the devices keep it back.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{BURIED_DEPTH, Params};
+use chain::{BURIED_DEPTH, Params, Rules};
 use primitives::Sats;
 
 /// The limit is restored over this many Basalt blocks.
@@ -58,15 +58,18 @@ impl Limit {
         Self { capacity, payouts: Sats::ZERO, fee_outputs: Sats::ZERO, unburied: Default::default() }
     }
 
-    /// What a payout has that keeps to `daily_fee_limit`. A new limit starts full, since a lower one could take years to drain the old buckets.
+    /// What a payout has that keeps to `daily_fee_limit`, if earlier ones have posted `rules`.
+    ///
+    /// No more is carried over than the new buckets hold, since a lower limit could take years to drain the old ones.
     #[must_use]
-    pub fn under(self, daily_fee_limit: Sats) -> Self {
+    pub(crate) fn under(self, daily_fee_limit: Sats, rules: Rules) -> Self {
         let capacity = Sats(daily_fee_limit.0 / 2);
         if capacity == self.capacity {
-            self
-        } else {
-            Self { capacity, payouts: Sats::ZERO, fee_outputs: Sats::ZERO, ..self }
+            return self;
         }
+        let carried =
+            |used: Sats| if rules.carries_fee_limit_over() { used.min(capacity) } else { Sats::ZERO };
+        Self { capacity, payouts: carried(self.payouts), fee_outputs: carried(self.fee_outputs), ..self }
     }
 
     pub(crate) fn connect_block(&mut self, outlay: Outlay, income: Income) {

@@ -72,13 +72,15 @@ def fee_limit(record):
     Each holds half of the limit, and leaks that in 144 blocks. It counts as exercised only while one is over half full.
     """
     vault, for_payouts, for_sweeps, height, users_fees = record.vault, 0, 0, 0, 0
+    half, rules = record.elections.limits.at(0) // 2, record.elections.limits.rules_at(0)
     for tx, limit, is_new in _limits(record):
-        half, earned = limit // 2, _earned(record, tx)
-        leak = math.inf if is_new else half * (tx.height - height) // 144
+        leak, half, earned = half * (tx.height - height) // 144, limit // 2, _earned(record, tx)
+        # A new limit takes over as much as its buckets hold, or nothing until a payout has posted version 4.
+        kept = math.inf if not is_new else half if rules >= 4 else 0
         fee_outputs = sum(value for vout, (value, _) in enumerate(tx.outs) if (tx.txid, vout) in vault.fee_outputs)
-        for_payouts = max(0, for_payouts - leak) + _miners_fee(tx) - (earned - users_fees)
-        for_sweeps = max(0, for_sweeps - leak - _returned(vault, height, tx.height)) + fee_outputs
-        height, users_fees = tx.height, earned
+        for_payouts = min(kept, max(0, for_payouts - leak)) + _miners_fee(tx) - (earned - users_fees)
+        for_sweeps = min(kept, max(0, for_sweeps - leak - _returned(vault, height, tx.height))) + fee_outputs
+        height, users_fees, rules = tx.height, earned, record.elections.limits.rules_at(tx.relies_on)
         for purpose, level in (("payouts", for_payouts), ("sweeps", for_sweeps)):
             if level > half // 2:
                 yield level <= half, f"by {tx.txid} the reserve has spent {level} sat on {purpose}, and the limit allows {half}"

@@ -157,15 +157,15 @@ impl BlockConnector<'_> {
         summary.baton = parent.pass(tx).ok_or(Alarm::BatonLost(tx.txid))?;
         summary.baton_height = summary.height;
         let commitment = Commitment::of(tx);
-        if let Some(rules) = commitment.as_ref().and_then(|it| it.rules) {
+        if let Some(posted) = commitment.as_ref().and_then(|it| it.daily_fee_limit) {
+            summary.limit = summary.limit.under(posted, self.books.postings.rules_at(summary.height.plus(1)));
+        }
+        if let Some(rules) = commitment.and_then(|it| it.rules) {
             // Books that read on by older rules would be wrong, and an upgrade would not mend them.
             if !Rules::NEWEST.includes(rules) {
                 return Err(Alarm::UnknownRules(rules));
             }
             self.books.postings.post(rules, summary.height);
-        }
-        if let Some(posted) = commitment.and_then(|it| it.daily_fee_limit) {
-            summary.limit = summary.limit.under(posted);
         }
         let Baton { paid, address, .. } = summary.baton;
         let first_fee_output = FIRST_PAYMENT as usize + paid.since(parent.paid) as usize;

@@ -44,7 +44,7 @@ pub(crate) fn check_approval(
     }
     check(state, amendment, height)?;
     let has_approved = state.amenders.get(&approver).is_some_and(|&it| check(state, it, height).is_ok());
-    // Fee settings wait for any other amendment, since each new daily limit starts full. Rules wait for rules, so the version only rises.
+    // Fee settings wait for any other amendment, so they change once a week at most. Rules wait for rules, so the version only rises.
     let overtakes = |it: &ApprovedAmendment| {
         state.rules().lets_rules_overtake_fees()
             && amendment.rules().is_some()

@@ -182,6 +182,11 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
+    /// Whether, once a payout has posted them, what was spent under one `daily_fee_limit` counts against the next.
+    pub fn carries_fee_limit_over(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether a reference in mixed case also uses up its [mark](super::Reference::case_mark).
     pub fn marks_mixed_case(self) -> bool {
         self.includes(Self::FOURTH)

@@ -1,6 +1,6 @@
 //! Amending a network: who must approve, when it comes into force, and what a build does that lacks the new rules.
 
-use chain::testing::{Network, Setup, account, device, producer};
+use chain::testing::{Kept, Network, Setup, account, device, producer};
 use chain::{
     Action, Amended, Amendment, BlockError, Chain, FeeSettings, Genesis, Params, RequestError, Rules,
     UnknownRules,
@@ -187,6 +187,45 @@ fn the_block_that_brings_fee_settings_into_force_can_complete_new_rules() {
     approve(&net, &mut chain, OF_NEXT_RULES, &everyone());
     let heights = Vec::from_iter(chain.amendments().map(|it| (it.due_height.0, it.in_force_at)));
     assert_eq!(heights, [(21, Some(Height(21))), (41, None)]);
+}
+
+/// Both layers approve whatever they can, in every block, and prefer either kind by turns.
+#[test]
+fn no_order_of_amendments_shortens_a_notice_or_changes_the_fee_settings_twice_within_one() {
+    const NOTICE: u64 = 2_000;
+    let params = Params { device_change_delay_seconds: NOTICE, ..Setup::default().params };
+    let net = Network::with(Genesis { version: chain::CHAIN_VERSION, params, ..Setup::default().genesis() });
+    for turn in [1, 7, 30, 90] {
+        let (mut chain, mut completed) = (net.chain(), Vec::new());
+        chain.know_rules(Rules::of_version(u32::MAX));
+        for round in 0..400 {
+            let (number, newer) = (chain.next_amendment(), chain.rules().version() + 1);
+            let mut changes = [Amended::Fees(FEES), Amended::Rules(newer)];
+            changes.rotate_left(round / turn % 2);
+            let may_pass = |it: &Amendment| chain.sign_amendment(&device(0), *it).is_ok();
+            match changes.map(|change| Amendment { number, change, ..OF_FEES }).into_iter().find(may_pass) {
+                Some(amendment) => {
+                    completed.push(last(&approve(&net, &mut chain, amendment, &signers(15, &[0, 1]))).header);
+                }
+                None => _ = net.grow(&mut chain, [round % 2]),
+            }
+        }
+
+        let slot_of = |height| chain.header_at(height).unwrap().slot;
+        let (mut fees, mut rules) = (Vec::new(), 0);
+        for (approved, at) in chain.amendments().zip(&completed) {
+            let Some(in_force) = approved.in_force_at else { continue };
+            assert!(in_force.since(at.height) >= net.genesis.params.epoch_blocks);
+            match approved.amendment.change {
+                Amended::Fees(_) => fees.push((at.slot, slot_of(in_force))),
+                Amended::Rules(_) => rules += 1,
+            }
+        }
+        assert_eq!(chain.amendments().count(), completed.len());
+        assert!(fees.len() >= 2 && rules >= 2, "only {fees:?} and {rules} of the rules");
+        assert!(fees.iter().all(|(approved, in_force)| in_force.since(*approved) >= NOTICE), "{fees:?}");
+        assert!(fees.is_sorted_by(|earlier, later| earlier.1 < later.0), "two waited together: {fees:?}");
+    }
 }
 
 #[test]

@@ -64,7 +64,7 @@ impl Reserve<'_> {
     /// What is left of the daily limit: for the fees of payouts, and for sweeps.
     pub fn fee_limit_left(self, chain: &Chain) -> Option<(Sats, Sats)> {
         let books = self.custody.follower.books()?;
-        let limit = books.limit().under(chain.params_at(chain.sealed().height).daily_fee_limit);
+        let limit = books.limit_under(chain.params_at(chain.sealed().height).daily_fee_limit);
         Some((limit.left_for_payouts(), limit.left_for_sweeps()))
     }
 
@@ -104,7 +104,7 @@ impl Reserve<'_> {
         self.custody.follower.books().is_some_and(|books| {
             let params = chain.params_at(chain.sealed().height);
             let budget = FeeBudget::of(books, self.loss(chain), &params).sweeps;
-            budget < books.limit().under(params.daily_fee_limit).left_for_sweeps()
+            budget < books.limit_under(params.daily_fee_limit).left_for_sweeps()
                 && Planner::as_posted(&self.custody.genesis, books).is_beyond(budget)
         })
     }

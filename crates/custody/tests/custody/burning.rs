@@ -5,7 +5,7 @@ use basalt::filler::padding;
 use basalt::{Rate, Rules};
 use bitcoin::Transaction;
 use chain::testing::account;
-use chain::{BURIED_DEPTH, Params};
+use chain::{Amended, BURIED_DEPTH, FeeSettings, Params};
 use custody::testing;
 use policy::tx::delay::Delay;
 use policy::tx::payout::PayoutTerms;
@@ -16,7 +16,7 @@ use primitives::{FeeRate, Millis, Sats};
 use vault::{SpendPath, Tier};
 
 use crate::bench::{Bench, COIN, devices};
-use crate::deposits::credited;
+use crate::deposits::{amend, credited};
 use crate::hostile::POOLS;
 use crate::recycling::finish;
 
@@ -206,6 +206,39 @@ fn devices_that_burn_all_they_can_take_the_daily_limit_and_no_more() {
         }
     }
     assert!(opening.saturating_sub(bench.balance().reserve) > Sats(LIMIT), "they came near it");
+}
+
+#[test]
+fn what_devices_have_burnt_still_counts_once_the_limit_is_amended() {
+    for amended in [LIMIT + 1_000, LIMIT / 2] {
+        let daily_fee_limit = Sats(LIMIT);
+        let params = Params { daily_fee_limit, device_change_delay_seconds: 1, ..Params::default() };
+        let Params { fee_cap, reserve_target, .. } = params;
+        let mut bench = Bench::newest(&[COIN; 50], 20 * COIN, params);
+        bench.set_market(500);
+        bench.mine(BURIED_DEPTH + 1);
+        bench.mute = devices(0..15);
+        bench.save(&[50_000]);
+        let payout = dearest_payout(&bench).unwrap();
+        submit(&mut bench, [payout]);
+        bench.mine(1);
+        bench.mute.clear();
+        bench.set_market(5);
+
+        amend(
+            &mut bench,
+            Amended::Fees(FeeSettings { fee_cap, daily_fee_limit: Sats(amended), reserve_target }),
+        );
+
+        // The signers reckon so before a payout has posted the limit, and the books afterwards.
+        for _ in 0..2 {
+            let (left, _) = bench.witness().reserve().fee_limit_left(&bench.chain).unwrap();
+            assert!(left < Sats(amended / 8), "{left} of a limit of {amended} may be burnt again");
+            bench.save(&[50_000]);
+            bench.mine_slowly(2);
+        }
+        assert_eq!(bench.paid(), bench.requested[1..]);
+    }
 }
 
 #[test]

@@ -377,12 +377,16 @@ pub(crate) fn amend_to_the_second_rules(bench: &mut Bench) {
 }
 
 pub(crate) fn amend_the_rules(bench: &mut Bench, rules: chain::Rules) {
+    amend(bench, chain::Amended::Rules(rules.version()));
+}
+
+pub(crate) fn amend(bench: &mut Bench, change: chain::Amended) {
     let amendment = chain::Amendment {
         number: 1,
         last_height: primitives::Height::MAX,
         devices: 11,
         weight_percent: 50,
-        change: chain::Amended::Rules(rules.version()),
+        change,
     };
     // It then comes into force well after a handover, which would post it on its way.
     bench.grow(5);

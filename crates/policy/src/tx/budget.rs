@@ -59,7 +59,7 @@ impl FeeBudget {
         highest: FeeRate,
         income: Sats,
     ) -> Self {
-        let (reserve, limit) = (books.spendable_reserve(loss), books.limit().under(params.daily_fee_limit));
+        let (reserve, limit) = (books.spendable_reserve(loss), books.limit_under(params.daily_fee_limit));
         let mut floor = Sats(params.reserve_target.0 / FLOOR_DIVISOR);
         if is_recycle_overdue(books, reserve) {
             floor = floor.min(price.fee_for(AMPLE_FLOOR));

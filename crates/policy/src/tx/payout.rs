@@ -91,7 +91,7 @@ impl<'a> Payout<'a> {
     pub fn build(view: &View<'a>, terms: &PayoutTerms) -> Result<Self, Refusal> {
         // Signers differ in their newest seal, so all read the settings at the block that the terms name.
         let (baton, params) = (view.books.baton(), &view.chain.params_at(terms.relies_on.height));
-        let is_posted = view.books.limit().under(params.daily_fee_limit) == *view.books.limit();
+        let is_posted = view.books.limit_under(params.daily_fee_limit) == *view.books.limit();
         let from = view.vault_at(baton.address).ok_or(Refusal::UnknownEpoch)?;
         let to = view.vault_of(terms.to).ok_or(Refusal::UnknownEpoch)?;
         let connectors = connectors::outputs(view, terms, from, to)?;
@@ -278,7 +278,7 @@ impl<'a> Builder<'a> {
         commitment: &Commitment,
         queue: &[Withdrawal],
     ) -> Self {
-        let (baton, limit) = (view.books.baton(), view.books.limit().under(params.daily_fee_limit));
+        let (baton, limit) = (view.books.baton(), view.books.limit_under(params.daily_fee_limit));
         let input_size = input_size(from, terms.spend_path);
         let input_fee = terms.rate.fee_for(input_size);
         let coins = usable_coins(view, from, input_fee);

@@ -44,7 +44,7 @@ impl<'a> View<'a> {
 
     /// What is left of the daily limit for such a payout.
     pub fn limit(&self) -> Limit {
-        self.books.limit().under(self.params().daily_fee_limit)
+        self.books.limit_under(self.params().daily_fee_limit)
     }
 
     /// The newest block that a payout can rely on.

@@ -6,7 +6,7 @@ use chain::BURIED_DEPTH;
 use primitives::{BasaltHeight, Sats, VBytes};
 
 use crate::audit::signed;
-use crate::{Audit, Commitment, Promise, Records, VaultHistory};
+use crate::{Audit, Commitment, Promise, Records};
 
 /// The limit refills in this many Basalt blocks.
 const BLOCKS_PER_DAY: i128 = 144;
@@ -45,7 +45,7 @@ pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
                 .push(format!("payout {} keeps to a limit of {limit}, which is not in force", payout.txid));
         }
     }
-    for (height, in_use, limit) in limit_in_use(history, opening, records.basalt.len()) {
+    for (height, in_use, limit) in limit_in_use(audit, opening, records.basalt.len()) {
         most = most.max(in_use);
         if in_use > signed(limit) {
             breaches.push(format!("the payouts up to block {} take {in_use} sat, above the limit", height.0));
@@ -80,14 +80,14 @@ fn far_above_the_market(audit: &Audit, Records { genesis, highest_market, .. }: 
 /// The largest share of the daily limit that was ever in use.
 pub fn peak_limit_use(audit: &Audit, records: &Records) -> f64 {
     let limit = records.genesis.params.daily_fee_limit;
-    let each = limit_in_use(&audit.history, limit, records.basalt.len());
+    let each = limit_in_use(audit, limit, records.basalt.len());
     each.map(|(_, in_use, limit)| in_use as f64 / limit.0 as f64).fold(0.0, f64::max)
 }
 
 /// For each block, the most that any run of blocks up to it has taken from the reserve, less the refill of those blocks, and the
-/// limit. A run begins no earlier than the block that posts the limit.
+/// limit. Before version 4, a run begins no earlier than the block that posts the limit.
 fn limit_in_use(
-    history: &VaultHistory,
+    Audit { history, rules, .. }: &Audit,
     mut limit: Sats,
     blocks: usize,
 ) -> impl Iterator<Item = (BasaltHeight, i128, Sats)> {
@@ -103,13 +103,17 @@ fn limit_in_use(
         *spending.entry(sweep.height.plus(BURIED_DEPTH - 1)).or_default() -=
             signed(sweep.fee_outputs_spent.saturating_sub(sweep.fee));
     }
-    let posted = BTreeMap::from_iter(
-        history.commitments().filter_map(|(payout, it)| Some((payout.height, it.daily_fee_limit?))),
-    );
+    let (mut posted, mut rules) = (BTreeMap::new(), rules.get(&0).copied());
+    for (payout, commitment) in history.commitments() {
+        posted.extend(commitment.daily_fee_limit.map(|it| (payout.height, (it, rules >= Some(4)))));
+        rules = rules.max(commitment.rules);
+    }
     // It is counted in 144ths of a satoshi, so that nothing is lost to rounding.
     (0..).map(BasaltHeight).take(blocks).scan(0, move |in_use: &mut i128, height| {
-        if let Some(&new) = posted.get(&height).filter(|new| new.0 / 2 != limit.0 / 2) {
-            (limit, *in_use) = (new, 0);
+        if let Some(&(new, carries)) = posted.get(&height).filter(|(new, _)| new.0 / 2 != limit.0 / 2) {
+            // All that is in use may be in one bucket, of which a lower limit keeps only as much as its own holds.
+            let kept = if new < limit { (*in_use).min(signed(new) / 2 * BLOCKS_PER_DAY) } else { *in_use };
+            (limit, *in_use) = (new, if carries { kept } else { 0 });
         }
         let spent = spending.get(&height).copied().unwrap_or(0);
         *in_use = (*in_use + spent * BLOCKS_PER_DAY - signed(limit)).max(0);
