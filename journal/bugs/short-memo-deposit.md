@@ -23,3 +23,12 @@ A top-up can no longer ride on a deposit. A payment with no memo, or one that is
 ## Test
 
 `under_the_second_rules_a_memo_for_one_account_credits_all_that_was_paid`.
+
+## A memo for several accounts
+
+We had left that case because nothing says who bears the difference. But the reserve kept everything, which is worse for each of them than any division. Under version 4 the output is shared in proportion to the amounts, in `chain::Memo` and in the three judges.
+We did not share an excess or a second output too. Each output would then make a row for each account, so one transaction could make millions.
+
+`under_the_fourth_rules_a_payment_that_is_short_of_its_memo_is_shared_in_proportion` failed without the rule.
+
+A payment with no memo stays in the reserve. Basalt does not say whose account it is for, and a refund to its input's address would often go to an exchange or a mixer and be lost as well.

@@ -175,9 +175,9 @@ class Evidence:
         return 0 if self.genesis["version"] >= 6 else next(posts, float("inf"))
 
     @cached_property
-    def rules_posted_at(self) -> list[int]:
-        """The Basalt heights of the payouts that post new rules, each of which includes version 2."""
-        return [self.mined_at[each.tx.txid] for each in self.mined_payouts if (said := Commitment.of(each.tx)) and said.rules]
+    def rules_posted_at(self) -> list[tuple[int, int]]:
+        """The Basalt height of each payout that posts new rules, and their version."""
+        return [(self.mined_at[each.tx.txid], said.rules) for each in self.mined_payouts if (said := Commitment.of(each.tx)) and said.rules]
 
     @cached_property
     def highest_rate(self) -> float:

@@ -6,7 +6,7 @@ from typing import Any
 
 from reader.addresses import SignerSet
 from reader.encoding import account_name
-from reader.op_returns import read_forward_entries, read_memo, read_wrapped_memo
+from reader.op_returns import in_proportion, read_forward_entries, read_memo, read_wrapped_memo
 
 SAVED_DEPTH = 12
 
@@ -55,8 +55,8 @@ def forward_entries(script: bytes) -> list[tuple[str, int]]:
     return [(account_name(key), sats) for key, sats in read_forward_entries(script)]
 
 
-def deposits_in(tx, signer_sets, has_second_rules):
-    """Yields each output that is a deposit, with each account and its share. `has_second_rules` says that of the output's signer set."""
+def deposits_in(tx, signer_sets, rules_of):
+    """Yields each output that is a deposit, with each account and its share. `rules_of` gives the version for the output's signer set."""
     named = Counter()
     for account, sats in (entry for output in tx.outputs for entry in memo_entries(output.script)):
         named[account] += sats
@@ -66,9 +66,12 @@ def deposits_in(tx, signer_sets, has_second_rules):
     for key, sats in (entry for output in tx.outputs if to_vault for entry in read_wrapped_memo(output.script)):
         meant[account_name(key)] += sats
     for value, _, vout in to_vault:
-        is_lenient = not looks_forwarded and has_second_rules(signer_sets[tx.outputs[vout].script])
+        rules = rules_of(signer_sets[tx.outputs[vout].script])
+        is_lenient = not looks_forwarded and rules >= 2
         shares = meant if is_lenient else named
         if is_lenient and len(shares) == 1:
             yield vout, *shares, value
         elif vout == largest[2] and shares.total() <= value:
             yield from ((vout, account, sats) for account, sats in shares.items())
+        elif vout == largest[2] and is_lenient and rules >= 4:
+            yield from ((vout, account, sats) for account, sats in in_proportion(shares, value).items())

@@ -154,8 +154,15 @@ class SecondRules(MadeUpRun):
         for script in memo, RETURN + push(memo):
             outputs = [SimpleNamespace(sats=sats, script=to) for sats, to in [(8_000, vault), (2_000, vault), (0, script)]]
             tx, sets = SimpleNamespace(outputs=outputs), {vault: SimpleNamespace(epoch=0)}
-            self.assertEqual(list(deposits_in(tx, sets, lambda _: False)), [])
-            self.assertEqual(list(deposits_in(tx, sets, lambda _: True)), [(0, owner, 8_000), (1, owner, 2_000)])
+            self.assertEqual(list(deposits_in(tx, sets, lambda _: 1)), [])
+            self.assertEqual(list(deposits_in(tx, sets, lambda _: 2)), [(0, owner, 8_000), (1, owner, 2_000)])
+
+    def test_only_the_fourth_share_an_output_that_is_short_of_its_memo(self):
+        vault, memo = b"vault", memo_script([(STRANGER, 9_000), (MEMBERS[0], 3_000)])
+        tx = SimpleNamespace(outputs=[SimpleNamespace(sats=8_001, script=vault), SimpleNamespace(sats=0, script=memo)])
+        for rules, shares in (3, []), (4, [6_000, 2_000]):
+            found = deposits_in(tx, {vault: SimpleNamespace(epoch=0)}, lambda _, rules=rules: rules)
+            self.assertEqual([sats for *_, sats in found], shares)
 
 
 class ComingIntoForce(MadeUpRun):

@@ -2,7 +2,7 @@
 
 import re
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from .basalt import Transaction
@@ -146,3 +146,10 @@ def read_wrapped_memo(script: bytes) -> list[tuple[bytes, int]]:
 
 def memo_script(entries: Iterable[tuple[bytes, int]]) -> bytes:
     return RETURN + push(MEMO_TAG + b"".join(MEMO_ENTRY.pack(*entry) for entry in entries))
+
+
+def in_proportion(amounts: Mapping[str, int], value: int) -> dict[str, int]:
+    """Each account's share of an output that is short of its memo, under version 4."""
+    named = {account: min(amount, 2**64 - 1) for account, amount in amounts.items()}
+    total = sum(named.values())
+    return {account: amount * value // total for account, amount in named.items()}

@@ -154,7 +154,7 @@ pub enum DepositCause {
     AwaitingSweep,
     /// It pays the vault's own address, and no memo names an account for it.
     NoMemo,
-    /// Its memo names more than it holds.
+    /// Its memo names more than it holds. Under version 4 of the rules, the accounts share such a payment instead.
     MemoTooLarge,
     /// The signers of its address have spent it, and have not forwarded it. Pay that address no more.
     Stolen,

@@ -10,6 +10,7 @@ from functools import partial
 from evidence import Evidence
 from formats import deposits_in
 from reader.basalt import Outpoint
+from reader.blocks import FIRST_RULES
 from reader.op_returns import ForwardMemo
 from reader.op_returns import Commitment
 
@@ -43,9 +44,10 @@ def deposit_fee(run, signers, height):
     return run.commitments[max(read_at(run, signers, height) - 1, 0)].deposit_fee
 
 
-def has_second_rules(run, height, signers):
-    """Whether genesis has version 2 of the rules, or a payout below that height has posted it."""
-    return run.genesis["version"] >= 5 or any(posted < read_at(run, signers, height) for posted in run.rules_posted_at)
+def rules_of_deposit(run, height, signers):
+    """The version of the rules that genesis has, or that a payout below that height has posted."""
+    posted = (rules for at, rules in run.rules_posted_at if at < read_at(run, signers, height))
+    return max(posted, default=FIRST_RULES[run.genesis["version"]])
 
 
 def must_mature(run: Evidence, txid: str, height: int) -> bool:
@@ -67,7 +69,7 @@ def follow_deposits(run):
             waiting[tx.txid, 0] = tx.outputs[0].script, carried
             for credit in carried:
                 credit.stops.append((height, tx.outputs[0].script))
-        shares = deposits_in(tx, run.signer_sets, partial(has_second_rules, run, height))
+        shares = deposits_in(tx, run.signer_sets, partial(rules_of_deposit, run, height))
         if tx.txid in run.forwards and ForwardMemo.parse(tx.outputs[-1].script):
             shares = [(0, account, sats) for account, sats in entries_of(tx).values()]
         for vout, account, sats in shares:

@@ -190,7 +190,7 @@ impl VaultHistory {
                 history.connect(height, index, transaction);
             }
         }
-        payments.into_iter().for_each(|it| history.attribute(it, it.compute_txid(), first_rules >= 2));
+        payments.into_iter().for_each(|it| history.attribute(it, it.compute_txid()));
         history
     }
 
@@ -278,7 +278,7 @@ impl VaultHistory {
     }
 
     /// Notes whose the coins are that `transaction` has made. The rules may be those of a later block, so the whole history must be known.
-    fn attribute(&mut self, transaction: &Transaction, txid: Txid, starts_under_second_rules: bool) {
+    fn attribute(&mut self, transaction: &Transaction, txid: Txid) {
         let made = Vec::from_iter(self.coins.range(OutPoint::new(txid, 0)..=OutPoint::new(txid, u32::MAX)));
         let largest =
             made.iter().max_by_key(|(_, coin)| (coin.value, coin.epoch)).map(|&(&outpoint, _)| outpoint);
@@ -289,11 +289,12 @@ impl VaultHistory {
         );
         let (exact, lenient) = (chain::memo_amounts(&transaction.output), chain::memo_amounts(&meant));
         let deposits = Vec::from_iter(made.into_iter().map(|(&outpoint, coin)| {
-            let posts =
-                |(payout, it): (&Spend, Commitment)| it.rules.is_some() && payout.height < self.read_at(coin);
-            let is_lenient = !coin.is_from_signers
-                && !looks_forwarded
-                && (starts_under_second_rules || self.commitments().any(posts));
+            let posted =
+                |(payout, it): (&Spend, Commitment)| it.rules.filter(|_| payout.height < self.read_at(coin));
+            let is_under = |version| {
+                self.first_rules >= version || self.commitments().any(|it| posted(it) >= Some(version))
+            };
+            let is_lenient = !coin.is_from_signers && !looks_forwarded && is_under(2);
             let named = if is_lenient { &lenient } else { &exact };
             let shares = if coin.is_from_signers && ForwardMemo::of(&transaction.output).is_some() {
                 let mut shares = BTreeMap::<Key, Sats>::new();
@@ -309,6 +310,11 @@ impl VaultHistory {
                 named.keys().map(|&account| (account, coin.value)).collect()
             } else if Some(outpoint) == largest && named.values().sum::<Sats>() <= coin.value {
                 named.clone()
+            } else if Some(outpoint) == largest && is_lenient && is_under(4) {
+                let total: u128 = named.values().map(|it| u128::from(it.0)).sum();
+                let part =
+                    |amount: Sats| Sats((u128::from(coin.value.0) * u128::from(amount.0) / total) as u64);
+                named.iter().map(|(&account, &amount)| (account, part(amount))).collect()
             } else {
                 BTreeMap::new()
             };

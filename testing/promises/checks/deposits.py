@@ -7,6 +7,7 @@ from collections import Counter
 from basalt_format import CONNECTOR_SATS, commitment_of
 from encoding import key_of, unhex
 from reader.addresses import deposit_script, reclaim_leaf
+from reader.op_returns import in_proportion
 from reader.taproot import output_script
 from stage import STRANGER
 
@@ -16,6 +17,8 @@ def _credits_due(record):
     payout_heights = [payout.height for payout in vault.payouts]
     posting = [payout.height for payout in vault.payouts if commitment_of(payout).rules]
     second_rules_after = -1 if record.genesis["version"] >= 5 else min(posting, default=math.inf)
+    posting = [payout.height for payout in vault.payouts if (commitment_of(payout).rules or 0) >= 4]
+    fourth_rules_after = -1 if record.genesis["version"] >= 7 else min(posting, default=math.inf)
     for tx in (tx for tx in vault.txs.values() if tx.memo or tx.wrapped_memo):
         if tx.from_vault and tx.forward_memo:
             due.update((tx.txid, account, amount) for account, amount in tx.memo)
@@ -30,6 +33,8 @@ def _credits_due(record):
                 amounts[account] += amount
             if is_lenient and len(amounts) == 1:
                 amounts = dict.fromkeys(amounts, value)
+            elif rank == 0 and amounts.total() > value and is_lenient and height > fourth_rules_after:
+                amounts = in_proportion(amounts, value)
             elif rank > 0 or amounts.total() > value:
                 continue
             due.update((tx.txid, account, amount - fee) for account, amount in amounts.items() if amount > fee)

@@ -22,6 +22,8 @@ pub enum Memo {
     Whole(Key),
     /// The largest is shared out in these amounts, if it covers them all.
     Shared(BTreeMap<Key, Sats>),
+    /// The same, and otherwise in their proportions.
+    AtMost(BTreeMap<Key, Sats>),
 }
 
 impl Memo {
@@ -38,6 +40,7 @@ impl Memo {
         }
         match amounts.first_key_value() {
             Some((&account, _)) if amounts.len() == 1 => Self::Whole(account),
+            _ if rules.shares_short_memos() => Self::AtMost(amounts),
             _ => Self::Shared(amounts),
         }
     }
@@ -46,8 +49,14 @@ impl Memo {
     pub fn shares(&self, value: Sats, is_largest: bool) -> BTreeMap<Key, Sats> {
         match self {
             &Self::Whole(account) => [(account, value)].into(),
-            Self::Shared(amounts) if is_largest => amounts.clone(),
-            Self::Shared(_) => BTreeMap::new(),
+            _ if !is_largest => BTreeMap::new(),
+            Self::Shared(amounts) => amounts.clone(),
+            Self::AtMost(amounts) => {
+                let named: u128 = amounts.values().map(|it| u128::from(it.0)).sum();
+                let (paid, named) = (named.min(value.0.into()), named.max(1));
+                let share = |amount: &Sats| Sats((u128::from(amount.0) * paid / named) as u64);
+                amounts.iter().map(|(&account, amount)| (account, share(amount))).collect()
+            }
         }
     }
 }

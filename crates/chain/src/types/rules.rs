@@ -74,6 +74,11 @@ impl Rules {
         self.includes(Self::SECOND)
     }
 
+    /// Whether an output that is short of a memo for several accounts is shared among them in proportion.
+    pub fn shares_short_memos(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether a credit states the Basalt height at which its deposit reached the vault.
     pub fn dates_credits(self) -> bool {
         self.includes(Self::SECOND)

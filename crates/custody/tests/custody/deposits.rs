@@ -408,6 +408,27 @@ fn shares_of(bench: &mut Bench, paid: &[u64], memo: TxOut) -> Vec<u64> {
 }
 
 #[test]
+fn under_the_fourth_rules_a_payment_that_is_short_of_its_memo_is_shared_in_proportion() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    amend_the_rules(&mut bench, chain::Rules::FOURTH);
+    bench.mine_slowly(2);
+
+    for (paid, named, shares) in [
+        (4 * COIN - 201, [COIN, 3 * COIN], [COIN - 51, 3 * COIN - 151]),
+        (COIN, [u64::MAX, u64::MAX], [COIN / 2, COIN / 2]),
+        (5 * COIN, [COIN, 3 * COIN], [COIN, 3 * COIN]),
+    ] {
+        let fee = bench.deposit_fee().0;
+        shares_of(&mut bench, &[paid], memo(&[(1, named[0]), (2, named[1])]));
+
+        let newest = [1, 2].map(|owner| credited_to(&bench, owner).last().map(|credit| credit + fee));
+        assert_eq!(newest, shares.map(Some), "the reserve keeps a payment of {paid}");
+    }
+    let listed = bench.witness().deposits().of_account(&bench.chain, account(1).key(), None, 10).0;
+    assert_eq!(listed.iter().filter_map(|it| it.paid).sum::<Sats>(), Sats(5 * COIN / 2 - 51));
+}
+
+#[test]
 fn under_the_second_rules_a_memo_for_one_account_credits_all_that_was_paid() {
     let mut bench = Bench::new(&[COIN; 5]);
     amend_to_the_second_rules(&mut bench);

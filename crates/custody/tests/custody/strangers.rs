@@ -163,7 +163,7 @@ fn a_rescan_that_is_sent_a_block_of_another_branch_starts_again() {
     assert_eq!((times_asked, node.basalt().credits()), (3, 1));
 }
 
-/// Nothing says whose it is, or who bears the difference. A top-up looks just the same.
+/// Nothing says whose it is, and a top-up looks just the same. A memo that names too much counts as none before version 4.
 #[test]
 fn a_payment_to_the_vault_without_a_valid_memo_goes_whole_to_the_reserve_and_is_shown_as_lost() {
     let for_two = Some(memo(&[(1, COIN), (2, COIN)]));
