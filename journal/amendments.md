@@ -32,7 +32,7 @@ blinded both, so each now has its own. The formats page does not say that a chan
 ## A node that lacks the rules
 
 It refuses any block after the last one of the old rules, so it neither follows nor mines a branch of its own. It halts, and every answer names the version and the height. From then on it bans nobody for what it cannot decode.
-An alarm warns it an epoch earlier. A node approves only rules that it knows, and only while the voters hold the baton, so the approvals show that those who must sign the next payout have upgraded.
+An alarm warns it an epoch earlier. A node approves only rules that it knows, and only while the voters hold the baton, so the approvals show that those who must sign the next payout have upgraded. That second condition [blocked the rules in every long stop](bugs/stop-blocks-new-rules.md), and is gone.
 
 The simulation upgrades a network of seven devices one node at a time, to rules that exist only in tests, while a device, a small producer and a follower stay behind. It checks at every step that seals and payments go on.
 

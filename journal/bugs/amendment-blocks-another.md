@@ -58,3 +58,8 @@ The tests are `new_rules_can_be_approved_while_new_fee_settings_wait` and the fi
 We then built the first row's cure: coordinators and signers ignored `fee_cap` for payouts, and left the bound to the band and the daily limit.
 `withdrawals_are_paid_while_the_market_is_over_the_cap` passed, the boundary had its recycle, and the tests of the daily limit in `fee_limits.rs` still passed.
 But `a_market_above_the_cap_delays_payments_until_it_falls` and `a_fee_in_the_band_that_is_above_the_cap` failed. The stop is itself promise 81, so no cure can keep that promise, and we dropped this one. We built none for the other rows.
+
+## Networks under older rules
+
+Release 0.4.0 calls a block invalid that approves new rules while fee settings wait, so no build that shares a network with it can allow that.
+`amendment propose` could refuse fee settings while newer rules are to be had. We did not build that. Fee settings are raised when payments wait, and the refusal would add the time that every operator needs to upgrade, and an epoch, to that week.

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chain::{Chain, Rules};
-use primitives::{Key, Now};
+use primitives::{Epoch, Key, Now};
 use vault::{SignerSet, Tier};
 
 use crate::context::Context;
@@ -99,6 +99,11 @@ fn sets(cx: &Context) -> Vec<&SignerSet> {
     BTreeMap::from_iter(all.map(|set| (set.epoch(), set))).into_values().collect()
 }
 
+/// The epoch of the set that has the mined baton, which must sign the next payout.
+pub(crate) fn holder(cx: &Context) -> Option<Epoch> {
+    cx.custody.basalt().baton().map(|baton| baton.holder)
+}
+
 /// How ready each of them is for `rules`.
 pub(crate) fn of_sets(cx: &Context, rules: Rules) -> Vec<SetReadiness<'_>> {
     sets(cx).into_iter().map(|set| of_set(cx, set, rules)).collect()
@@ -126,7 +131,7 @@ fn of_set<'a>(cx: &Context, set: &'a SignerSet, rules: Rules) -> SetReadiness<'a
     let members = Vec::from_iter(set.members().iter().map(|it| (it.key, it.weight.0)));
     let members = cx.keys.is_device().then(|| layer(members, tiers.map(|tier| set.weight_needed(tier).0)));
     // An earlier set whose signers have left for good has no quorum to lose, and must not hold the network back for ever.
-    let is_earlier = set.epoch() < cx.chain.office().epoch();
+    let is_earlier = set.epoch() < cx.chain.office().epoch() && Some(set.epoch()) != holder(cx);
     let holds_up = |it: &LayerReadiness| if is_earlier { it.would_lose_a_quorum() } else { !it.has_quorum() };
     SetReadiness {
         holds_up: holds_up(&devices) || members.as_ref().is_some_and(holds_up),

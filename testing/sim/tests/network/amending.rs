@@ -90,6 +90,32 @@ fn a_daily_limit_that_holds_payments_is_raised_and_then_lowered_and_the_audit_pa
     assert_eq!(trial.cluster.audit_at(observer(&trial.cluster), 0).unwrap().unwrap().amendments.len(), 2);
 }
 
+/// New rules may be just what ends such a stop.
+#[test]
+fn new_rules_are_approved_although_a_stop_of_payouts_has_outlasted_an_election() {
+    let mut trial = busy_network(Topology { daily_fee_limit: Sats(400_000), ..Topology::default() });
+    trial.takes_deposits = false;
+    trial.cluster.set_market_rate(900);
+    trial.work_for(seconds(10)).unwrap();
+    let holder = |cluster: &Cluster| {
+        cluster.replica(observer(cluster)).unwrap().custody().basalt().baton().unwrap().holder
+    };
+    let stuck = holder(&trial.cluster);
+    let office = |cluster: &Cluster| chain(cluster, observer(cluster)).office().epoch();
+    work_until(&mut trial, |cluster| office(cluster) > stuck);
+
+    let amendment = Amendment { change: Amended::Rules(2), ..of_fees(&trial.cluster, |_| ()) };
+    let signers = Vec::from_iter(trial.cluster.devices().chain(trial.cluster.producers()));
+    approve(&mut trial.cluster, amendment, signers);
+    let last = office(&trial.cluster).next().next();
+    work_until(&mut trial, |cluster| approved(cluster) == 1 || office(cluster) > last);
+
+    assert_eq!(holder(&trial.cluster), stuck);
+    assert_eq!(approved(&trial.cluster), 1, "the rules wait for a handover that cannot be paid for");
+    trial.cluster.set_market_rate(2);
+    trial.finish().unwrap();
+}
+
 #[test]
 fn every_promise_is_kept_through_faults_while_the_fee_settings_keep_changing() {
     let seeds = (0..6).into_par_iter().map(|seed| sim::FIRST_SEED_WITH_REBOOTS + seed);

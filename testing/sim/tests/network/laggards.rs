@@ -1,7 +1,7 @@
 //! New rules wait until they cost no signer set its quorum.
 
 use chain::{Amended, Amendment, Rules};
-use primitives::{Epoch, Height};
+use primitives::{Epoch, Height, Sats};
 use rayon::prelude::*;
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 
@@ -80,6 +80,33 @@ fn approvals_wait_for_an_earlier_set_that_still_forwards_and_devices_say_whom_it
     producers[..2].iter().for_each(|&host| trial.cluster.upgrade(host));
     work_until(&mut trial, is_sealed_under_the_newest_rules);
     trial.finish().unwrap();
+}
+
+/// Other earlier sets hold nothing up for signers that nobody has heard from.
+#[test]
+fn approvals_wait_for_the_absent_majority_of_an_earlier_set_that_still_has_the_baton() {
+    let mut trial = busy_network(Topology { daily_fee_limit: Sats(400_000), ..topology(60) });
+    trial.takes_deposits = false;
+    trial.cluster.set_market_rate(900);
+    let producers = Vec::from_iter(trial.cluster.producers());
+    mine_for(&mut trial.cluster, &producers[..2], producers[2]);
+    work_until(&mut trial, |cluster| office(cluster) > Epoch::ZERO);
+    producers[..2].iter().for_each(|&host| trial.cluster.crash(host));
+    for host in trial.cluster.devices() {
+        trial.cluster.crash(host);
+        trial.cluster.start(host);
+        crate::run_until(&mut trial.cluster, |cluster| cluster.is_ready(host));
+    }
+
+    let present = Vec::from_iter(trial.cluster.devices().chain(producers[2..].iter().copied()));
+    approve(&mut trial.cluster, TO_THE_NEWEST, present);
+    trial.cluster.run_for(crate::seconds(30));
+
+    let (_, sets) = trial.cluster.replica(HostId(0)).unwrap().signers().readiness().unwrap();
+    let held = Vec::from_iter(sets.iter().filter(|it| it.holds_up).map(|it| it.set.epoch()));
+    assert_eq!((approved(&trial.cluster), held), (0, vec![Epoch::ZERO]));
+    producers[..2].iter().for_each(|&host| trial.cluster.start(host));
+    crate::run_until(&mut trial.cluster, |cluster| approved(cluster) == 1);
 }
 
 #[test]
