@@ -18,6 +18,7 @@ use crate::proxy;
 
 const FAILED: i32 = 3;
 const UNDECIDED: i32 = 4;
+const ON_THE_DEVICES_WORD: i32 = 5;
 const DEADLINE: u32 = 600;
 const COIN: Sats = Sats(1_000_000);
 
@@ -358,7 +359,10 @@ async fn an_audit_passes_an_emergency_without_seals_on_fresh_words_of_enough_dev
     .await;
     true_words_give_away_a_node_that_hides(&network, &["/v1/seals/raw", "/v1/blocks/raw"]).await;
     let (code, text) = audit(&network).await;
-    assert!(code == 0 && text.contains("signed word alone"), "before any withdrawal: {text}");
+    assert!(
+        code == ON_THE_DEVICES_WORD && text.contains("signed word alone"),
+        "before any withdrawal: {code}: {text}"
+    );
 
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "one"];
     until("it is recorded", async || network.run(&withdraw).await.ok()).await;
@@ -367,7 +371,7 @@ async fn an_audit_passes_an_emergency_without_seals_on_fresh_words_of_enough_dev
     network.until("device-1", "it is settled", |it| it.withdrawals.saved == 1).await;
     true_words_give_away_a_node_that_hides(&network, &["/v1/blocks/raw"]).await;
     let (code, text) = audit(&network).await;
-    assert!(code == 0 && text.contains("1 paid"), "after a settlement: {text}");
+    assert!(code == ON_THE_DEVICES_WORD && text.contains("1 paid"), "after a settlement: {code}: {text}");
 
     type Lie = Box<dyn Fn(&mut Words) + Send>;
     let lies: [Lie; 5] = [

@@ -1,6 +1,7 @@
 //! An outsider who audits the same network again and again.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -66,6 +67,21 @@ async fn an_audit_starts_from_genesis_if_its_memory_is_damaged_or_in_use() {
     let (lowest, text) = lowest_block_read(&network).await;
     assert!(lowest == 1 && text.contains("another audit is using it"), "{lowest}: {text}");
     drop(other_audit);
+    assert!(lowest_block_read(&network).await.0 > 1);
+}
+
+#[tokio::test]
+async fn an_audit_does_not_go_on_from_a_memory_that_another_user_can_change_or_replace() {
+    let network = audited_once().await;
+    let parent = network.path("cache/larkspur");
+    let folder = fs::read_dir(&parent).unwrap().next().unwrap().unwrap().path();
+
+    for open in [folder.join("store"), folder, parent] {
+        fs::set_permissions(&open, fs::Permissions::from_mode(0o777)).unwrap();
+        let (lowest, text) = lowest_block_read(&network).await;
+        assert!(lowest == 1 && text.contains("another user can change"), "{lowest}: {text}");
+        fs::set_permissions(&open, fs::Permissions::from_mode(0o700)).unwrap();
+    }
     assert!(lowest_block_read(&network).await.0 > 1);
 }
 

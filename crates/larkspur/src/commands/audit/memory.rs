@@ -1,7 +1,9 @@
 //! The folder in which an audit keeps what it has checked, so that the next one reads only what is new.
 //!
-//! All of it follows from the two chains. So whatever is wrong with it, the audit empties it and starts from genesis.
+//! All of it follows from the two chains. So whatever is wrong with it, the audit empties it and starts from genesis. Whoever can write
+//! there can hide a fault, so the audit uses no folder that another user can change.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{env, fs};
@@ -11,6 +13,10 @@ use disk::{DataDir, DataDirError, DiskStore};
 use primitives::GenesisHash;
 use store::{SharedStore, Store, StoreError};
 use tempfile::TempDir;
+
+#[derive(Debug, thiserror::Error)]
+#[error("another user can change {}, and so could hide a fault", .0.display())]
+struct Exposed(PathBuf);
 
 /// The folder is locked while this lives.
 pub(super) struct Memory {
@@ -27,12 +33,13 @@ impl Memory {
             let path = parent.join(format!("audit-{genesis}"));
             Self::in_folder(path.clone()).with_context(|| format!("opening {}", path.display()))
         };
-        if let Some(parent) = parent {
-            return under(parent);
-        }
         let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-        let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache"))).context("this user has no home");
-        cache.and_then(|cache| under(&cache.join("larkspur"))).or_else(|error| {
+        let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache"))).map(|it| it.join("larkspur"));
+        let lasting = parent.or(cache.as_deref()).context("this user has no home");
+        lasting.and_then(under).or_else(|error| {
+            if parent.is_some() && !error.is::<Exposed>() {
+                return Err(error);
+            }
             eprintln!("warning: {error:#}. This audit starts from genesis, and keeps nothing for the next.");
             let temporary = TempDir::new().context("making a temporary folder")?;
             under(temporary.path()).map(|memory| Self { temporary: Some(temporary), ..memory })
@@ -40,6 +47,8 @@ impl Memory {
     }
 
     fn in_folder(path: PathBuf) -> anyhow::Result<Self> {
+        private_folder(&path)?;
+        private_folder(&store_in(&path))?;
         let lock = DataDir::lock(&path).map_err(|error| match error {
             DataDirError::InUse => anyhow::anyhow!("another audit is using it"),
             other => other.into(),
@@ -73,6 +82,15 @@ impl Memory {
     }
 }
 
+/// Makes the folder if need be, and fails if another user can change or replace it.
+fn private_folder(path: &Path) -> anyhow::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    node::check_trusted(path).map_err(|error| match error {
+        node::Error::Untrusted(part) => Exposed(part).into(),
+        other => other.into(),
+    })
+}
+
 fn store_in(folder: &Path) -> PathBuf {
     folder.join("store")
 }
@@ -82,7 +100,7 @@ fn empty_store(folder: &Path) -> anyhow::Result<DiskStore> {
     if path.try_exists()? {
         fs::remove_dir_all(&path)?;
     }
-    fs::create_dir(&path)?;
+    private_folder(&path)?;
     let store = DiskStore::open(&path)?;
     audit::adopt(&store);
     Ok(store)

@@ -118,9 +118,7 @@ async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
     let Verdict { outcome, theft, offices, signed } = verdict?;
     // After a theft, the operators must learn whose keys were used before they make the vault whole.
     match (outcome, theft) {
-        (Ok((report, freshness)), None) => {
-            show(args.output, &genesis, &offices, &report, freshness, signed).map(|()| ExitCode::SUCCESS)
-        }
+        (Ok((report, freshness)), None) => show(args.output, &genesis, &offices, &report, freshness, signed),
         (Ok(_), Some(finding)) | (Err(finding), None) => fail(args.output, &finding, None, signed),
         (Err(finding), Some(theft)) if finding.is_conclusive() => {
             fail(args.output, &finding, Some(&theft).filter(|&it| *it != finding), signed)

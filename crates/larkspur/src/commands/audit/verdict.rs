@@ -16,6 +16,8 @@ use wallet::output::Output;
 const FAILED: u8 = 3;
 /// The exit code of an audit that found something which it can neither blame on the signers nor excuse.
 const UNDECIDED: u8 = 4;
+/// The exit code of a pass in an emergency. It differs from 0, because a node and four devices could have hidden a later seal.
+const ON_THE_DEVICES_WORD: u8 = 5;
 
 /// What `--signers` adds to the verdict.
 pub(super) struct WhoSigned {
@@ -101,7 +103,7 @@ pub(super) fn show(
     report: &Report,
     freshness: Freshness,
     signed: Option<WhoSigned>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ExitCode> {
     let address = |vault: &Vault| vault.address(api::NETWORK).to_string();
     let committee = |vault: &Vault| {
         let (members, fewest) = (vault.signers().members().len(), vault.leaf(Tier::Normal).fewest_members());
@@ -152,9 +154,12 @@ pub(super) fn show(
     ]);
     rows.extend((report.stuck > Sats::ZERO).then(|| ("stuck", Amount(report.stuck).to_string())));
     rows.extend(audit::NOT_COVERED.map(|loss| ("not covered", loss.into())));
-    let passed =
-        "\nPassed: every payment is the recorded one, once and in order, and the money is all there.";
-    rows.push(("", passed.into()));
+    let (code, passed) = match freshness {
+        Freshness::BothLayers => (ExitCode::SUCCESS, "Passed"),
+        Freshness::DevicesWord => (ON_THE_DEVICES_WORD.into(), "Passed, if the devices tell the truth"),
+    };
+    let claim = "every payment is the recorded one, once and in order, and the money is all there";
+    rows.push(("", format!("\n{passed}: {claim}.")));
     let as_json = |vault: &Vault| json!({"epoch": vault.epoch(), "address": address(vault), "devices": vault.signers().devices(), "members": vault.signers().members()});
     let committees: Vec<_> = vaults.iter().map(as_json).collect();
     let mut verdict =
@@ -164,7 +169,8 @@ pub(super) fn show(
     if let Some(signed) = signed {
         signed.add_to(&mut verdict);
     }
-    output.show(&verdict, &rows)
+    output.show(&verdict, &rows)?;
+    Ok(code)
 }
 
 impl WhoSigned {
