@@ -23,3 +23,11 @@ A file whose only unit is `--unit sat`, and whose rows say `BTC`, needs `--ignor
 ## Tests
 
 `neither_a_flag_nor_another_column_overrules_the_unit_in_the_heading_of_the_amounts`, `a_row_that_says_btc_is_paid_in_sat_only_if_the_headings_make_that_its_currency` and `zeros_beyond_the_last_place_of_a_unit_mean_nothing`.
+
+## Headings that no list had
+
+A later independent test paid columns headed `Amount Ft`, `Amount zł` and `Amount 1e-3` as BTC, with `--unit btc` or a column of units. The rule was a list of what is refused, and no such list has every currency in every language.
+
+We first meant to refuse short words and any second unknown word. That still passes `Forint` and `金额元`. So a heading now takes its unit from a flag or another column only if each of its words is known to name none. Any other heading must name the unit itself, or each cell must. A digit is refused everywhere.
+
+**Cost.** A script with an unusual heading and `--unit` must add the unit to that heading once. `a_heading_that_the_wallet_does_not_know_is_paid_if_it_or_each_cell_names_the_unit` and eight more headings in the first test above failed before.

@@ -2,7 +2,7 @@
 
 use bitcoin::Denomination;
 
-use super::headings::is_in_another_unit;
+use super::headings::{is_in_another_unit, may_name_a_unit};
 use super::numbers::{is_number, may_be_an_amount};
 use super::options::Options;
 use super::records::{Record, records, shown, words};
@@ -183,13 +183,19 @@ impl Columns {
         }
         let heading = header.cell(amount);
         let mut units = units_in(heading);
+        let borrows_its_unit =
+            units.is_empty() && (options.unit.is_some() || roles.contains(&Some(Role::Unit)));
         units.extend(options.unit);
         units.dedup();
-        if roles.get(amount) == Some(&Some(Role::Amount))
-            && (units.len() > 1 || names_other_money(heading) || is_in_another_unit(heading))
-        {
+        let has_amounts = roles.get(amount) == Some(&Some(Role::Amount));
+        if has_amounts && (units.len() > 1 || names_other_money(heading) || is_in_another_unit(heading)) {
             refuse(format!(
                 "the column {} may be in another unit; pay a column in BTC or in sat, whose heading names nothing else",
+                shown(heading)
+            ));
+        } else if has_amounts && borrows_its_unit && may_name_a_unit(heading) {
+            refuse(format!(
+                "the column {} may be in another unit; if it is not, put its unit into its heading, as in `amount (BTC)`",
                 shown(heading)
             ));
         }

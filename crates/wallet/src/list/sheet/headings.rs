@@ -1,13 +1,20 @@
 //! Whether the heading of the amounts names a unit that the wallet does not pay in.
 //!
 //! The owner may call that column anything, in any language. But a flag or another column must never overrule what the heading says
-//! of its unit, so whatever stands in a unit's place and is none is refused.
+//! of its unit, so whatever stands in a unit's place and is none is refused. No list has every currency in every language, so a
+//! heading takes its unit from elsewhere only if each of its words is known to name none.
 
 use super::records::words;
 use crate::amount::unit_named;
 
 /// What may stand in brackets or after "in" without changing the unit.
 const PLAIN: &str = "in net gross total due amount";
+/// What such columns are called.
+const NAMES: &str = "amounts amt sum value quantity qty pay payable paid payment payout withdrawal withdraw transfer transaction tx send \
+    sent order invoice refund salary wage bonus reward price balance owed requested approved final settlement crypto to of the \
+    betrag summe wert auszahlung auszahlungsbetrag netto brutto montant somme valeur importe monto cantidad valor importo quantia montante \
+    bedrag belopp summa beløb beløp määrä kwota částka suma összeg sumă tutar miktar jumlah ποσό сумма сума مبلغ المبلغ סכום राशि \
+    金額 金额 数量 금액 수량";
 const SCALES: &str = "k m mm mn u µ μ milli micro nano kilo mega cent cents hundred hundreds thousand thousands million millions \
     tsd mio bit bits";
 /// ISO 4217 without the codes that are English words, and the best-known coins.
@@ -30,7 +37,12 @@ pub(super) fn is_in_another_unit(heading: &str) -> bool {
     !in_brackets.iter().chain(after_in).all(is_known) || all.iter().any(|it| is_another_unit(it))
 }
 
-/// As in `mbtc`, `amountmsat`, `sek`, `thousands` and `x1000`.
+/// Whether a word of it could be a unit, for all that the wallet knows.
+pub(super) fn may_name_a_unit(heading: &str) -> bool {
+    !words(heading).iter().all(|it| is_among(PLAIN, it) || is_among(NAMES, it))
+}
+
+/// As in `mbtc`, `amountmsat`, `sek`, `thousands`, `x1000` and `1e-3`.
 fn is_another_unit(word: &str) -> bool {
     let word = ["amountin", "amount"].iter().find_map(|it| word.strip_prefix(it)).unwrap_or(word);
     let word = word.strip_suffix("amount").unwrap_or(word);
@@ -41,6 +53,6 @@ fn is_another_unit(word: &str) -> bool {
     has_a_unit && unit_named(word).is_none()
         || is_among(SCALES, word)
         || is_among(CURRENCIES, word)
-        || word.trim_end_matches('s').ends_with("000")
+        || word.contains(char::is_numeric)
         || word.contains(|it: char| ('\u{20a0}'..='\u{20c0}').contains(&it) && it != '₿' || it == '¢')
 }

@@ -438,6 +438,14 @@ fn neither_a_flag_nor_another_column_overrules_the_unit_in_the_heading_of_the_am
         "BTC millions",
         "Amount ₹",
         "Amount [points]",
+        "Amount Ft",
+        "Amount zł",
+        "Amount 1e-3",
+        "BTC 1e-3",
+        "Betrag Kč",
+        "Сумма руб",
+        "金额元",
+        "Forint",
     ] {
         for (file, flags) in [read(heading, ""), read(heading, "--unit=btc")] {
             assert_refused(&file, &flags, 1, "another unit");
@@ -447,6 +455,18 @@ fn neither_a_flag_nor_another_column_overrules_the_unit_in_the_heading_of_the_am
         let (file, flags) = read(heading, "");
         assert_amounts(&file, &flags, &[250_000_000]);
     }
+}
+
+#[test]
+fn a_heading_that_the_wallet_does_not_know_is_paid_if_it_or_each_cell_names_the_unit() {
+    let read = |heading: &str, cell: &str| {
+        (format!("reference,address,{heading}\na,@,{cell}"), format!("--amount-column={heading}"))
+    };
+    for (file, flags) in [read("Zu zahlen (BTC)", "2.5"), read("Zu zahlen", "2.5 BTC")] {
+        assert_amounts(&file, &flags, &[250_000_000]);
+    }
+    let (file, flags) = read("Zu zahlen", "2.5");
+    assert_refused(&file, &format!("{flags} --unit=btc"), 1, "put its unit into its heading");
 }
 
 #[test]
