@@ -94,7 +94,8 @@ impl Wallet {
         if walk.as_ref().is_some_and(|walk| !walk.forwards(vault)) {
             let problem =
                 "your Basalt server does not show the node's signer set among those that forward deposits";
-            let what_to_do = "Pay nothing to it. Unless your server is behind, do not use this node. Name another with --node.";
+            let what_to_do = "Pay nothing to it. If you have named an epoch, its handover may not be mined yet, or its set may have left, so wait or leave out \
+                --epoch. Otherwise, unless your server is behind, do not use this node. Name another with --node.";
             return Err(advise(problem, what_to_do).into());
         }
         Ok(())

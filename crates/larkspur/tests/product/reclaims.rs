@@ -237,6 +237,24 @@ async fn a_redeposit_leaves_a_payment_whose_forward_would_cost_more_than_the_new
 }
 
 #[tokio::test]
+async fn a_redeposit_fails_if_it_moves_one_payment_and_leaves_another_that_a_dear_forward_would_use_up() {
+    let network = with_basalt_paused().await;
+    let txid = ripe_payments(&network, &[COIN, Sats(20_000)]).await;
+    let raise = |path: &str, _, answer: &mut Value| {
+        if path.contains("deposit-address") {
+            (answer["fee"], answer["minimum"]) = (json!(20_000), json!(20_001));
+        }
+    };
+    let dear = proxy::start(network.operator_url("device-1"), raise).await;
+
+    let outcome = network.run(&["wallet", "redeposit", "--node", &dear]).await;
+
+    let refusal = outcome.expect_err("it hid what it had left");
+    assert!(refusal.message.contains(&format!("{txid}:0 is sent back")), "{refusal:?}");
+    assert!(refusal.what_to_do.contains("is left behind"), "{refusal:?}");
+}
+
+#[tokio::test]
 async fn a_redeposit_leaves_a_payment_while_the_new_address_is_good_for_no_time() {
     let network = with_basalt_paused().await;
     ripe_payments(&network, &[COIN]).await;

@@ -235,7 +235,10 @@ impl Sender {
         {
             let limit = AddressTerms { account, max_fee, customer }.fee_limit(amount);
             if amount <= charge {
-                return Attempt::TooSmall;
+                let reason = format!(
+                    "its forward would cost {charge}, which is all of it, so wait for lower fees or use `larkspur wallet reclaim`"
+                );
+                return refused(basalt, utxo, reason).await;
             }
             // It would lie at the new address, and could not be reclaimed from there for another week.
             if charge > limit {

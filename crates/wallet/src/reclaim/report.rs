@@ -62,8 +62,6 @@ pub(super) enum Attempt {
     },
     /// It cannot be reclaimed now, and could be only at a very low fee rate. Any stranger can send such dust, so it does not count as money left behind.
     Dust,
-    /// It could be reclaimed, but deposited again it could not pay for its forward. That too does not count as money left behind.
-    TooSmall,
     /// Its account has kept the credit, although a deep reorg has undone the forward. It must not be deposited again.
     Credited,
 }
@@ -157,9 +155,6 @@ fn line(Outcome { deposit, paid, customer, result }: &Outcome, block_seconds: Op
             )
         }
         Attempt::Refused { reason } => format!("cannot be reclaimed now: {reason}"),
-        Attempt::TooSmall => {
-            "could not pay for its forward, and is left for `larkspur wallet reclaim`".into()
-        }
         Attempt::Credited => {
             "was credited before a reorg undid its forward or its redeposit, and is left".into()
         }
