@@ -47,4 +47,22 @@ The comparison guessed too much as well. It wanted a part in common, so it misse
 
 **What is left.** A date can become a plain number such as `46390`, which is also an ordinary invoice number. It gets the whole search only if the second run has the flag too. A rewriting that keeps the layout and changes the parts, such as `Okt-15` to `Oct-15`, cannot be told from the next of a series.
 
-`a_date_that_a_spreadsheet_has_rewritten_is_not_paid_again_at_a_node_without_the_index` was expected to fail, and now passes with two more spellings. `a_date_that_has_become_a_plain_number_is_not_paid_again_by_a_run_without_the_flag` and `nor_is_an_unusual_spelling_from_before_version_4` are expected to fail.
+`a_date_that_a_spreadsheet_has_rewritten_is_not_paid_again_at_a_node_without_the_index` was expected to fail, and now passes with two more spellings. The next section has what became of the rest.
+
+## Three more roads, and the plain number
+
+An independent test of the clients paid twins in three ways, each twice beside a control.
+
+| Way | Cause | Now |
+|---|---|---|
+| `INV-80` was prepared and signed, `inv-80` was paid by hand, and `submit` paid again. | The search ran only before a signature, and a signed file lasts a week. | `submit` asks for the spellings too. That costs it four lookups for a row such as `order-1017`. |
+| One list had `Inv-70` and `inv-70`. | Rows were compared with used references, and with each other only byte by byte. | The second is refused. Both can still be cancelled. |
+| Without the index, `49171` was paid after `+0049171`, and `1236` after `1236.000`. | The names that were asked for never combined a sign with zeros, and had two decimal places at most. | They do, up to 15 digits and eight places. A number takes about 80 lookups in place of 60. |
+
+For a date that has become `46390`, the whole search would read all blocks for every list of five-digit invoice numbers, and a node that prunes would refuse them all. But this rewriting can be undone, since the number names one day. The wallet asks by name for that day's usual spellings, and for exponents such as `12e2`, and then compares the terms of any that is used. That works at any node and for old payments.
+
+**Cost.** A number from 43831 to 51135, which are the years 2020 to 2039, takes 100 to 300 more lookups at a node without the index. By our count that is about 7 s for 1,000 such rows at the default rate limit.
+
+**What is left.** A date in another language or layout, such as `Okt-15`, is not asked for. Nor is a spelling such as `PayPal-7` from before version 4, of which a node that has pruned keeps only a hash. `nor_is_a_date_in_an_unusual_spelling` and `nor_is_an_unusual_spelling_from_before_version_4` are expected to fail.
+
+`a_date_that_has_become_a_plain_number_is_not_paid_again_by_a_run_without_the_flag` and `neither_one_list_nor_a_signed_file_pays_two_spellings_of_a_reference` failed before these fixes.

@@ -192,9 +192,46 @@ async fn expect_a_refusal(network: Network, old: &str, new: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it paid that row again")]
 async fn a_date_that_has_become_a_plain_number_is_not_paid_again_by_a_run_without_the_flag() {
-    expect_a_refusal(Network::running().await, "JAN-03", "46390").await;
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    write_list(&network, ["JAN-03", "2027-02-01", "12e2", "+0049171", "1236.000"]);
+    wallet(&network, "pay list.csv --total=# --yes --wait --exact-references").await.unwrap();
+    let elsewhere = "pay list.csv --total=# --yes --wait --key restored.key";
+
+    for number in ["46390", "46419", "1200", "49171", "1236"] {
+        write_list(&network, [number]);
+        let refusal = wallet(&network, elsewhere).await.expect_err(number);
+        assert!(refusal.message.contains(&format!("the reference {number} ")), "{refusal:?}");
+    }
+
+    network.write("list.csv", &list_of("46390,@,20000\n1200,@,20000\n"));
+    wallet(&network, elsewhere).await.expect("another amount makes it another payment");
+    assert_eq!(withdrawals_made(&network).await, 7);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it paid that row again")]
+async fn nor_is_a_date_in_an_unusual_spelling() {
+    expect_a_refusal(Network::running().await, "Okt-15", "46675").await;
+}
+
+#[tokio::test]
+async fn neither_one_list_nor_a_signed_file_pays_two_spellings_of_a_reference() {
+    let network = Network::running().await;
+    write_list(&network, ["Inv-70", "inv-70", "0071", "71"]);
+    let refusal = wallet(&network, "pay list.csv --total=# --yes --exact-references").await;
+    let in_one_list = refusal.err().map(|it| it.message.matches("which the list has too").count());
+
+    write_list(&network, ["INV-80"]);
+    wallet(&network, "prepare list.csv --total=# --out unsigned.json").await.unwrap();
+    wallet(&network, "sign unsigned.json --out signed.json --yes").await.unwrap();
+    restore_elsewhere(&network).await;
+    wallet(&network, "withdraw 10000sat @ --reference inv-80 --wait --key restored.key").await.unwrap();
+    let submitted = wallet(&network, "submit signed.json").await;
+
+    assert_eq!((in_one_list, submitted.err().map(|it| it.message.contains("inv-80"))), (Some(2), Some(true)));
+    assert_eq!(withdrawals_made(&network).await, 1);
 }
 
 #[tokio::test]

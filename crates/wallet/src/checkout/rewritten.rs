@@ -1,10 +1,12 @@
 //! Finding the reference that a spreadsheet has rewritten as a date, a time or a rounded number.
 //!
 //! No list of names can undo that, so the wallet compares the row with every earlier payment that has its recipient and its amount.
+//! A plain number is too ordinary for such a search, so only its usual [`originals`] are asked for.
 
 use std::collections::BTreeSet;
 
 use api::{ClientError, PageQuery};
+use jiff::ToSpan;
 use primitives::Key;
 
 use super::twins::{Source, Terms, plain, terms_of};
@@ -17,6 +19,44 @@ use crate::progress::Progress;
 const DIGITS_KEPT: usize = 15;
 /// A date without its format shows as its number of days since 1900. These are the years 2000 to 2099.
 const DAY_NUMBERS: std::ops::Range<u32> = 36_526..73_051;
+/// The years 2020 to 2039. Each of these numbers costs about 200 lookups, and an invoice may have it too.
+const LIKELY_DAY_NUMBERS: std::ops::Range<i32> = 43_831..51_136;
+const DAY_ZERO: jiff::civil::Date = jiff::civil::date(1899, 12, 30);
+
+/// The usual texts that a spreadsheet saves as the plain number `new`, apart from those with more zeros.
+pub(super) fn originals(new: &str) -> Vec<String> {
+    if !is_digits(new) || could_rewrite(new) {
+        return Vec::new();
+    }
+    let (mut texts, digits) = (Vec::new(), new.trim_end_matches('0').len().max(1));
+    for (head, zeros) in (digits..=new.len()).map(|it| new.split_at(it)) {
+        texts.extend(['e', 'E'].map(|e| format!("{head}{e}{}", zeros.len())));
+    }
+    if let Some(days) = new.parse::<i32>().ok().filter(|it| LIKELY_DAY_NUMBERS.contains(it)) {
+        texts.extend(spellings_of(DAY_ZERO + days.days()));
+    }
+    texts
+}
+
+/// In digits, or with the month's English name. A spreadsheet fills in a missing year, and takes a missing day for the first.
+fn spellings_of(date: jiff::civil::Date) -> BTreeSet<String> {
+    let text = |format| date.strftime(format).to_string();
+    let in_digits = [("%m", "%d"), ("%-m", "%-d")].map(|(m, d)| (text(m), text(d), &["-", "/", "."][..]));
+    let names = [text("%b"), text("%B")].into_iter().chain((date.month() == 9).then(|| "Sept".into()));
+    let names = names.flat_map(|it| [it.to_uppercase(), it.to_lowercase(), it]);
+    let named = names.flat_map(|m| ["%d", "%-d"].map(|d| (m.clone(), text(d), &["-", ""][..])));
+    let (mut all, years) = (BTreeSet::new(), [text("%Y"), text("%y")]);
+    for (m, d, separators) in in_digits.into_iter().chain(named) {
+        let (m, d) = (m.as_str(), d.as_str());
+        let mut layouts = vec![vec![m, d], vec![d, m]];
+        for y in years.iter().map(String::as_str) {
+            layouts.extend([vec![y, m, d], vec![d, m, y], vec![m, d, y]]);
+            layouts.extend([vec![m, y], vec![y, m]].into_iter().filter(|_| date.day() == 1));
+        }
+        all.extend(layouts.iter().flat_map(|parts| separators.iter().map(|it| parts.join(it))));
+    }
+    all
+}
 
 fn is_a_day_number(text: &str) -> bool {
     text.parse().is_ok_and(|it| DAY_NUMBERS.contains(&it))
@@ -103,6 +143,21 @@ impl Wallet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_usual_originals_of_a_plain_number_are_asked_for() {
+        for (new, old) in [
+            ("46390", "JAN-03 jan3 03Jan27 January-3-2027 2027-01-03 3.1.2027 01/03/27 1/3"),
+            ("46388", "2027-01 JAN-27 1/2027"),
+            ("46632", "SEPT2"),
+            ("1200", "12e2 12E2 120e1 1200e0"),
+        ] {
+            for old in old.split(' ') {
+                assert!(originals(new).contains(&old.into()) && may_be_made_of(new, old), "{old}");
+            }
+        }
+        assert!(originals("1017").len() == 2 && originals("order-1017").is_empty());
+    }
 
     #[test]
     fn a_rewritten_value_is_told_from_the_next_of_its_series() {

@@ -9,8 +9,9 @@ use chain::{Action, Reference};
 use primitives::{Key, Sats};
 
 use super::Row;
-use super::rewritten::{may_be_a_copy, may_be_made_of};
+use super::rewritten::{may_be_a_copy, may_be_made_of, originals};
 use crate::calls::briefly;
+use crate::fate::old_use;
 use crate::list::{could_rewrite, is_digits};
 use crate::pages::Pages;
 use crate::problems::Problems;
@@ -27,9 +28,16 @@ const NEWEST_FOR_ONE: usize = 100;
 const MOST_WORDS: usize = 3;
 /// A spreadsheet strips any padding. A program that changes its own pads to no more digits than a 64-bit number has.
 const USUAL_WIDTH: usize = 20;
+/// A phone number has no more digits.
+const SIGNED_WIDTH: usize = 15;
+/// A program writes a whole number with no more decimal places than BTC has.
+const MOST_DECIMALS: usize = 8;
 
 const ADVICE: &str = "If the two name the same payment, put the earlier spelling back. If this is another payment, give it a reference \
     that differs by more, such as order-1017.";
+
+const IN_ONE_LIST_ADVICE: &str = "If the two name the same payment, delete one. Otherwise give one a reference that differs by more, \
+    such as order-1017.";
 
 const PRUNED_ADVICE: &str = "Ask a node that keeps all blocks. If no run has ever had such a row, you can instead give it a reference such as \
     order-1017.";
@@ -57,7 +65,8 @@ fn with_terms(request: AccountRequest) -> Option<(String, Terms)> {
 /// The digits of a whole number, without what a spreadsheet drops. Data frames write `1017.0`, and phone numbers have a plus.
 fn number_in(reference: &str) -> Option<&str> {
     let digits = reference.strip_prefix('+').unwrap_or(reference);
-    let digits = digits.strip_suffix(".0").or(digits.strip_suffix(".00")).unwrap_or(digits);
+    let whole = digits.split_once('.').filter(|(_, decimals)| decimals.bytes().all(|it| it == b'0'));
+    let digits = whole.map_or(digits, |it| it.0);
     is_digits(digits).then(|| Some(digits.trim_start_matches('0')).filter(|it| !it.is_empty()).unwrap_or("0"))
 }
 
@@ -100,9 +109,12 @@ pub(crate) fn other_spellings(reference: &str) -> Vec<String> {
     let mut spellings = match number_in(reference) {
         Some(number) => {
             let widest = if could_rewrite(reference) { USUAL_WIDTH } else { Reference::MAX_BYTES };
-            let padded = (number.len() + 1..=widest).map(|width| format!("{number:0>width$}"));
-            let others = [number.into(), format!("+{number}"), format!("{number}.0"), format!("{number}.00")];
-            Vec::from_iter(padded.chain(others))
+            let padded = |widest: usize| {
+                (number.len()..=widest.max(number.len())).map(move |width| format!("{number:0>width$}"))
+            };
+            let signed = padded(SIGNED_WIDTH).map(|it| format!("+{it}"));
+            let with_decimals = (0..=MOST_DECIMALS).map(|zeros| format!("{number}.{}", "0".repeat(zeros)));
+            Vec::from_iter(padded(widest).chain(signed).chain(with_decimals))
         }
         None => casings(reference),
     };
@@ -112,8 +124,22 @@ pub(crate) fn other_spellings(reference: &str) -> Vec<String> {
     spellings
 }
 
+/// Either would be refused once the other is sent. Both may be cancelled.
+fn rule_out_twins_among(rows: &[Row], new: &[(&Row, String)], problems: &mut Problems) {
+    let mut first = BTreeMap::new();
+    for row in rows {
+        first.entry(plain(&row.reference.to_string())).or_insert(row.reference);
+    }
+    for (row, new) in new.iter().filter(|it| it.0.action.is_payment()) {
+        if let Some(other) = first.get(&plain(new)).filter(|&&it| it != row.reference) {
+            let why = format!("the reference {new} is another spelling of {other}, which the list has too");
+            problems.add_with(row.line, why, IN_ONE_LIST_ADVICE);
+        }
+    }
+}
+
 impl Wallet {
-    pub(super) async fn rule_out_twins(
+    pub(crate) async fn rule_out_twins(
         &self,
         records: &Records,
         rows: &[Row<'_>],
@@ -130,6 +156,7 @@ impl Wallet {
         if new.is_empty() {
             return Ok(());
         }
+        rule_out_twins_among(rows, &new, problems);
         let copies = Vec::from_iter(new.iter().filter(|it| may_be_a_copy(&it.1, source)));
         let references = Vec::from_iter(new.iter().map(|it| it.1.as_str()));
         let (mut used, are_all) = self.used_spellings(records, &references, source).await?;
@@ -148,6 +175,9 @@ impl Wallet {
                 }
                 found => used.extend(found?),
             }
+        }
+        if !are_all && source == Source::File {
+            used.extend(self.used_originals(records, &new).await?);
         }
         let by_name = BTreeMap::from_iter(used.iter().map(|it| (plain(&it.0), &it.0)));
         let names = BTreeSet::from_iter(used.iter().map(|it| &it.0));
@@ -184,6 +214,29 @@ impl Wallet {
             }
         }
         Ok(())
+    }
+
+    /// The account's references of which a spreadsheet may have made the plain numbers among `new`, with their terms. One whose block the
+    /// node has pruned may have any terms, so it gets those of the row.
+    async fn used_originals(
+        &self,
+        records: &Records,
+        new: &[(&Row<'_>, String)],
+    ) -> anyhow::Result<Vec<(String, Terms)>> {
+        // `JAN-03` may be the original of a day in any year.
+        let mut rows = BTreeMap::<_, Vec<_>>::new();
+        for (row, new) in new {
+            originals(new).into_iter().for_each(|it| rows.entry(it).or_default().push(row.subject));
+        }
+        let mut found = Vec::new();
+        for old in self.used_among(records, rows.keys().cloned()).await? {
+            match self.request_with(records.account.key, &old.parse()?).await {
+                Ok(Some(request)) => found.push((old, terms_of(&request.action))),
+                Err(error) if old_use(&error).is_none() => return Err(error),
+                _ => found.extend(rows[&old].iter().map(|it| (old.clone(), terms_of(it)))),
+            }
+        }
+        Ok(found)
     }
 
     /// The account's references that may be twins of these, with their terms as far as they are known.
@@ -288,6 +341,9 @@ mod tests {
             ["INV-2027-Jan", "inv-2027-JAN"],
             ["007", "07"],
             ["7.0", "+7"],
+            ["+0049171", "49171"],
+            ["1236.000", "1236"],
+            ["1237.", "1237"],
             ["1a2b3c4d", "1A2B3C4D"],
         ] {
             for [new, old] in [pair, [pair[1], pair[0]]] {

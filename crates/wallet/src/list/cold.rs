@@ -17,7 +17,7 @@ use super::report::report;
 use super::review::List;
 use super::sheet::{self, Row};
 use crate::amount::Amount;
-use crate::checkout::{Checked, Fees};
+use crate::checkout::{Checked, Fees, Source};
 use crate::files::{refuse_to_replace, text_of, write_new};
 use crate::output::{advise, table};
 use crate::spend::{Consent, Payee};
@@ -231,7 +231,11 @@ impl Wallet {
         let requests = once_each(requests, |it| (&it.reference, &it.action))?;
         let mut payments = Vec::from_iter(requests.into_iter().map(Payment::of));
         let records = self.records_for_signing().await?;
-        self.survey(&records, &mut payments).await?.into_result()?;
+        let mut problems = self.survey(&records, &mut payments).await?;
+        // Another spelling may have been paid since `prepare` made its fuller search.
+        let rows = Vec::from_iter(payments.iter().filter(|it| it.is_open()).map(Payment::row));
+        self.rule_out_twins(&records, &rows, Source::CommandLine, &mut problems).await?;
+        problems.into_result()?;
         let funds = self.funds(&records, payments.iter().map(|it| (&it.reference, it.id))).await?;
         let unpaid = payments.iter().filter(|it| it.needs_funds() && it.action.is_payment());
         let amount = self.cost_of(unpaid.map(|it| &it.action)).await?;
