@@ -15,6 +15,7 @@ use crate::look_back::oldest_of_interest;
 use crate::offers::Offers;
 use crate::released::feed::Feed;
 use crate::released::hearsay::Teller;
+use crate::released::vouching::Vouching;
 use crate::rereads::Rereads;
 use crate::tracker::Tracker;
 use crate::unsealed_blocks::UnsealedBlocks;
@@ -38,6 +39,7 @@ pub struct DepositLog {
     pub(crate) credits: Credits,
     pub rereads: Rereads,
     pub(crate) released_feed: Feed,
+    pub vouching: Vouching,
 }
 
 impl DepositLog {
@@ -50,6 +52,7 @@ impl DepositLog {
             offers: Offers::default(),
             credits: Credits::open(store.clone()),
             released_feed: Feed::open(store.clone()),
+            vouching: Vouching::default(),
             rereads: Rereads::open(store.clone(), &tracker.records),
             store,
         }
@@ -63,6 +66,7 @@ impl DepositLog {
 
     /// Takes in their watches and sightings.
     pub fn follow(&mut self, chain: &Chain, books: &Books, tracker: &mut Tracker) {
+        tracker.watchlist.sealed.search(chain, self.read);
         if let Some(epoch) = tracker.watchlist.sealed.done_up_to() {
             self.awaited = Some((epoch, Vec::new()));
         }

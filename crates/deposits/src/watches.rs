@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Chain, Watch};
 use policy::view::pages::{Derivation, Page};
-use primitives::Epoch;
-use store::{SharedStore, Table};
+use primitives::{Epoch, Height};
+use store::{SharedStore, Store, Table};
 
 use super::coverage;
 use super::index::{Index, PAGE_ADDRESSES};
@@ -21,6 +21,12 @@ const KEPT_EXPIRED: usize = 1 << 22;
 /// What has yet to be derived, by epoch and then in the order of the chain. A read returns only the value, so it repeats its place.
 const PENDING: Table<(Epoch, u64), (u64, Watch)> = Table::state("deposits/pending-watches");
 const PROGRESS: Table<(), Progress> = Table::state("deposits/watch-progress");
+/// While the oldest epoch is being [brought back](bring_back_an_epoch), the last block that has been searched for its watches.
+const SEARCHED: Table<(), Height> = Table::state("deposits/watches-searched");
+
+/// Votes wait while blocks are searched.
+const BLOCKS_PER_STEP: usize = 64;
+
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Progress {
     /// How many watches were ever taken.
@@ -38,6 +44,15 @@ struct Running {
     rests: Vec<(u64, Option<Watch>)>,
 }
 
+/// Release 0.2.0 dropped an epoch if it and the newer ones together had enough addresses. So only the last that it dropped can be needed.
+pub fn bring_back_an_epoch(store: &dyn Store) {
+    let progress = PROGRESS.get(store, &()).unwrap_or_default();
+    if let Some(oldest) = progress.oldest.0.checked_sub(1).map(Epoch) {
+        PROGRESS.put(store, &(), &Progress { oldest, ..progress });
+        SEARCHED.put(store, &(), &Height::ZERO);
+    }
+}
+
 pub struct SealedWatches {
     store: SharedStore,
     pub(super) index: Index,
@@ -45,12 +60,21 @@ pub struct SealedWatches {
     running: Option<Running>,
     /// Nothing is pending up to this epoch.
     done_up_to: Option<Epoch>,
+    /// See [`SEARCHED`].
+    searched: Option<Height>,
 }
 
 impl SealedWatches {
     pub(super) fn open(store: SharedStore) -> Self {
         let progress = PROGRESS.get(&*store, &()).unwrap_or_default();
-        Self { index: Index::open(store.clone()), store, progress, running: None, done_up_to: None }
+        Self {
+            index: Index::open(store.clone()),
+            searched: SEARCHED.get(&*store, &()),
+            store,
+            progress,
+            running: None,
+            done_up_to: None,
+        }
     }
 
     pub fn covers(&self, watch: &Watch) -> bool {
@@ -90,10 +114,30 @@ impl SealedWatches {
         PROGRESS.put(&*self.store, &(), &self.progress);
     }
 
+    /// Takes again some watches of an epoch that is being brought back, from the blocks up to `last`. Nothing is derived until it has all,
+    /// since each clears the coverage that the dropped pages have left behind.
+    pub(super) fn search(&mut self, chain: &Chain, last: Height) {
+        let Some(searched) = self.searched.take() else { return };
+        for block in chain.address_records(searched).take_while(|it| it.height <= last).take(BLOCKS_PER_STEP)
+        {
+            for watch in block.watches {
+                if watch.epoch == self.progress.oldest {
+                    coverage::remove(&*self.store, &watch);
+                    self.add(watch);
+                }
+            }
+            self.searched = Some(block.height);
+        }
+        match self.searched {
+            Some(height) => SEARCHED.put(&*self.store, &(), &height),
+            None => SEARCHED.remove(&*self.store, &()),
+        }
+    }
+
     /// The next job, unless one is out. The newest epoch goes first, since its addresses are the ones being paid.
     pub fn next_derivation(&mut self, chain: &Chain, sets: &mut Sets) -> Option<Derivation> {
         let newest = chain.newest_election(chain.sealed())?.epoch();
-        if self.running.is_some() || self.done_up_to == Some(newest) {
+        if self.running.is_some() || self.searched.is_some() || self.done_up_to == Some(newest) {
             return None;
         }
         let last = PENDING.floor(&*self.store, &(newest, u64::MAX));

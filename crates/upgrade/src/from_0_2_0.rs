@@ -1,7 +1,7 @@
 //! The rows of release 0.2.0, which lack some that follow from the sealed blocks, and hold some conclusions that must be drawn again.
 
 use deposits::released::{feed, reclaims};
-use deposits::{learnt_late, waiting};
+use deposits::{learnt_late, waiting, watches};
 use store::{Store, rewrite_table};
 
 /// Brings them to the format of release 0.3.0.
@@ -13,8 +13,9 @@ pub fn migrate(store: &dyn Store) {
     feed::start_over(store);
     // It kept what release 0.1.0 had made of reclaims.
     reclaims::doubt_reclaims(store);
-    // It gave up on aged payments.
+    // It gave up on aged payments and, too early, on expired epochs.
     waiting::reopen_unspent(store);
+    watches::bring_back_an_epoch(store);
     // It missed the theft of a payment that it learnt of later.
     learnt_late::doubt_unspent(store);
 }

@@ -34,6 +34,19 @@ impl Follower {
         self.refusal
     }
 
+    /// Reads all of Basalt again, and until then takes no branch that the present books would not. Returns false, and does nothing, if
+    /// the node prunes, since its server may lack the old blocks.
+    pub fn read_again(&mut self) -> bool {
+        let Some(books) = self.books().filter(|_| self.checkpoints.oldest().is_none()) else { return false };
+        let (height, hash) = (books.height(), books.block());
+        let winner = self.winner.filter(|_| !self.is_no_loser(height, hash));
+        let work = self.work_to_match.or(headers::get(&*self.store, height, hash).map(|it| it.work()));
+        self.start_over();
+        self.set_winner(winner.or(Some(Winner { height, hash })));
+        self.set_work_to_match(work);
+        true
+    }
+
     fn standard(&self, now: Millis) -> Option<Standard<'_>> {
         let (store, books) = (&*self.store, self.books.as_ref()?);
         Some(Standard {

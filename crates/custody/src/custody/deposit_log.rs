@@ -1,6 +1,6 @@
 //! How deposits become known: from clients, from peers, and from the watches and sightings in blocks. None is taken on trust.
 
-use bitcoin::{BlockHash, Transaction};
+use bitcoin::{BlockHash, Transaction, Txid};
 use books::coins::Address;
 use chain::{Chain, Extension, Peg};
 use cosign::protocol::context::{Action, Context};
@@ -9,7 +9,7 @@ use deposits::records::Payment;
 use deposits::status::deposits::forwards;
 use policy::priority::Priority;
 use policy::view::announcement::Announcement;
-use primitives::{Millis, Sender, Timer};
+use primitives::{Key, Millis, Sender, Timer};
 use vault::{AddressTerms, Vault};
 
 use super::Custody;
@@ -44,6 +44,26 @@ impl Custody {
     /// Takes a transaction from a peer, if it is [wanted](super::Deposits::wanted_transactions).
     pub fn add_undone_transaction(&mut self, tx: &Transaction) {
         self.tracker.undone.handle_transaction(tx, &self.tracker.records);
+    }
+
+    /// Notes that no peer has a wanted transaction. Returns whether the devices should be asked for its payments instead.
+    pub fn do_without_transaction(&mut self, chain: &Chain, txid: Txid) -> bool {
+        self.log.vouching.ask(txid, chain, &self.tracker.records)
+    }
+
+    /// The payments that this node knows `txid` to have made, on any branch.
+    pub fn vouch_for(&self, txid: Txid) -> Vec<Announcement> {
+        self.tracker.records.payments_of(txid).map(|it| it.announcement).collect()
+    }
+
+    /// Takes what a `device` [vouches for](Self::vouch_for).
+    pub fn hear_vouching(&mut self, chain: &Chain, device: Key, payments: Vec<Announcement>) {
+        let Some(books) = self.follower.books() else { return };
+        for payment in payments.into_iter().filter_map(|it| self.log.vouching.hear(device, it, chain)) {
+            if self.tracker.records.payment(payment.announcement.deposit.outpoint).is_none() {
+                self.tracker.track(books, payment);
+            }
+        }
     }
 
     /// The free watches and the true sightings that this node would have the next block record.

@@ -152,6 +152,8 @@ impl Custody {
         follower.newest_time = basalt::TIME.get(&*store, &());
         let recovering_at = losses::RECOVERING_AT.get(&*store, &()).unwrap_or_default();
         let tracker = Tracker::open(store.clone());
+        let log = DepositLog::open(store.clone(), &tracker);
+        deposits::released::old_thefts::look_for_them(&genesis, &mut follower, &log, &tracker.records);
         Self {
             store: store.clone(),
             follower,
@@ -159,14 +161,14 @@ impl Custody {
             has_caught_up: false,
             burials: Burials::default(),
             awaited_settlement: None,
-            vaults: Vaults::open(store.clone(), signer.keys().collect()),
+            vaults: Vaults::open(store, signer.keys().collect()),
             mempool: Mempool::default(),
             planned_delay: Cell::default(),
             forward_waits: RefCell::default(),
             late_sweeps: RefCell::default(),
             poller: Poller::default(),
             expectation: expectation::Expectation::default(),
-            log: DepositLog::open(store, &tracker),
+            log,
             tracker,
             pool: Pool::default(),
             announcing: Some(Timer::default()),

@@ -70,7 +70,7 @@ pub(crate) fn customer(number: u32) -> AddressTerms {
     AddressTerms::numbered(account(1).key(), LIMIT, number)
 }
 
-fn customers(numbers: std::ops::RangeInclusive<u32>) -> Watch {
+pub(crate) fn customers(numbers: std::ops::RangeInclusive<u32>) -> Watch {
     Watch { customers: Some(numbers.into()), ..Watch::of(Epoch(0), customer(0)) }
 }
 
@@ -80,7 +80,7 @@ fn flood(number: u32) -> Extension {
     Extension { watches: (0..MAX_BLOCK_WATCHES as u64).map(watch).collect(), sightings: vec![] }
 }
 
-fn buy(bench: &mut Bench, watch: Watch) {
+pub(crate) fn buy(bench: &mut Bench, watch: Watch) {
     let fee = bench.chain.watch_price(watch.epoch, watch.addresses()).unwrap();
     let nonce = bench.chain.account(account(0).key()).nonce;
     bench
@@ -90,7 +90,7 @@ fn buy(bench: &mut Bench, watch: Watch) {
 }
 
 /// Pays an address that no node was asked for.
-fn pay_unasked(bench: &mut Bench, epoch: usize, terms: AddressTerms) -> Deposit {
+pub(crate) fn pay_unasked(bench: &mut Bench, epoch: usize, terms: AddressTerms) -> Deposit {
     let output = bench.vault(epoch).deposit_addresses().of(terms).output(Sats(400_000));
     Deposit::new(bench.send(&[output]), Sats(400_000), terms)
 }

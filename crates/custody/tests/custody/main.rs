@@ -47,6 +47,7 @@ mod missed_elections;
 mod named_payments;
 mod near_empty;
 mod old_keys;
+mod old_stores;
 mod older_entries;
 mod overdue;
 mod own_view;

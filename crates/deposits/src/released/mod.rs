@@ -17,6 +17,7 @@ pub mod feed;
 pub(crate) mod hearsay;
 pub mod judge;
 mod offering;
+pub mod old_thefts;
 pub mod reclaims;
 pub(crate) mod rewinds;
 pub(crate) mod shares;
@@ -25,6 +26,7 @@ mod signed;
 mod traces;
 pub mod undone;
 pub mod unsighted;
+pub mod vouching;
 
 use chain::Chain;
 use primitives::Epoch;

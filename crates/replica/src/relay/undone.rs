@@ -43,7 +43,23 @@ impl UndoneRelay {
                 }
             }
             Undone::Transaction(tx) => cx.custody.add_undone_transaction(&tx),
-            Undone::WantPayments(_) | Undone::Payments(_) => {}
+            Undone::WantPayments(txids) => {
+                for Wanted(txid) in txids {
+                    let payments = cx.custody.vouch_for(txid);
+                    peer.rate_limit.charge(1 + payments.len(), now.steady);
+                    for part in payments.chunks(MAX_WANTED) {
+                        cx.outbox.send([from], &Direct::Undone(Undone::Payments(part.to_vec())));
+                    }
+                    if !peer.rate_limit.has_room_for_requests(now.steady) {
+                        break;
+                    }
+                }
+            }
+            Undone::Payments(payments) => {
+                if let Some(&device) = cx.chain.federation().devices().iter().find(|key| peer.holds(key)) {
+                    cx.custody.hear_vouching(&cx.chain, device, payments);
+                }
+            }
         }
     }
 
@@ -79,6 +95,18 @@ impl UndoneRelay {
             (self.next_want_at, self.wanted_until) = (now.steady + WANT_GAP, now.steady + WANT_INTERVAL);
             let txids = Vec::from_iter(self.last_wanted.iter().copied().map(Wanted));
             cx.outbox.send(cx.peers.keys().copied(), &Direct::Undone(Undone::Want(txids)));
+            if self.has_asked_in_vain() {
+                self.ask_the_devices(cx);
+            }
+        }
+    }
+
+    fn ask_the_devices(&self, cx: &mut Context) {
+        let lost = self.last_wanted.iter().filter(|&&it| cx.custody.do_without_transaction(&cx.chain, it));
+        let txids = Vec::from_iter(lost.copied().map(Wanted));
+        if !txids.is_empty() {
+            let devices = cx.peers.iter().filter(|(_, peer)| peer.device.is_some()).map(|(&id, _)| id);
+            cx.outbox.send(devices, &Direct::Undone(Undone::WantPayments(txids)));
         }
     }
 
