@@ -227,9 +227,9 @@ impl Subscriber {
             feed.skip_round();
             return Some(());
         }
-        let (app, asked) = (self.app.clone(), query.clone());
+        let (app, opened_at, asked) = (self.app.clone(), self.sealed, query.clone());
         let page = app.read_stream_page(move |view| {
-            view.deposits_of(account).and_then(|it| it.for_feed(account, asked))
+            view.deposits_of(account).and_then(|it| it.for_feed(account, opened_at, asked))
         });
         let (answer, permit) = match page.await {
             Ok(page) => page,

@@ -27,10 +27,9 @@ pub struct SavedPart {
 }
 
 impl Reader<'_> {
-    /// The place of a stream that begins now, and wants what has changed at the height `since` or later.
-    pub fn log_place(&self, since: BasaltHeight) -> LogPlace {
+    /// The place of a stream that began when the block `opened_at` was sealed, and wants what has changed at the height `since` or later.
+    pub fn log_place(&self, opened_at: Height, since: BasaltHeight) -> LogPlace {
         // No block credits what was earned above its own Basalt height, and those heights never fall.
-        let opened_at = self.log.credits.last();
         let (mut low, mut high) = (self.chain.pruned_height().unwrap_or_default().next(), opened_at.next());
         while low < high {
             let middle = low.plus(high.since(low) / 2);

@@ -12,7 +12,7 @@ use deposits::status::deposits_list::Payee;
 use deposits::status::doubt::Doubt;
 use policy::tx::forward::ForwardFees;
 use policy::view::pool::AGED_AFTER_BLOCKS;
-use primitives::{BasaltHeight, Bech32Key, Key, Sats};
+use primitives::{BasaltHeight, Bech32Key, Height, Key, Sats};
 
 use super::View;
 use super::deposit_delay::{DepositDelays, immature};
@@ -129,7 +129,12 @@ impl Deposits<'_> {
     }
 
     /// The next part of what an event stream must look at.
-    pub(crate) fn for_feed(&self, account: Key, Query { first, place, part }: Query) -> Result<Answer> {
+    pub(crate) fn for_feed(
+        &self,
+        account: Key,
+        opened_at: Height,
+        Query { first, place, part }: Query,
+    ) -> Result<Answer> {
         let (custody, reader) = (self.view.custody, self.view.deposit_reader()?);
         let mark_at = |height| Mark { height, block: custody.basalt().block_at(height) };
         let has_mark = matches!(part, Part::Changes { mark: Some(it), .. } if it == mark_at(it.height));
@@ -146,7 +151,7 @@ impl Deposits<'_> {
         reader.check_entries(&found)?;
         let in_log = found.extract_if(.., |it| matches!(it.state, DepositState::Saved { .. }));
         let in_log = Vec::from_iter(in_log.map(|it| it.outpoint));
-        let place = place.unwrap_or_else(|| reader.log_place(first));
+        let place = place.unwrap_or_else(|| reader.log_place(opened_at, first));
         reader.check_log(place.height)?;
         let saved = reader.saved_since(account, place, MAX_PAGE);
         let tip = self.view.basalt_height().unwrap_or_default();
