@@ -98,6 +98,8 @@ pub struct Follower {
     proof: Proof,
     /// The first block that the proof's key has signed. Those below it count only once the books hold it.
     signed_from: BasaltHeight,
+    /// The books were past that height when they were stored, perhaps by a node that checked no signature. It lasts until one is checked.
+    awaits_signature: bool,
     inquiry: Option<Inquiry>,
     /// The tip of the last shorter branch that was found to have no more work.
     weighed: Option<bitcoin::BlockHash>,
@@ -125,7 +127,7 @@ pub struct Follower {
     doubt: Option<Doubt>,
     /// The time in the header of the last block that the books have connected.
     pub newest_time: Option<Millis>,
-    /// The last request was only for that time, which a release did not store.
+    /// The last request was only for that time, which a release did not store, or for that block's signature.
     asked_for_time: bool,
     old_coinbases: OldCoinbases,
     is_reading_old_blocks: bool,
@@ -165,6 +167,7 @@ impl Follower {
             checkpoints: Checkpoints::open(&*store),
             keeping: Keeping::open(&*store),
             signed_from: BasaltHeight::ZERO,
+            awaits_signature: false,
             refusal: None,
             was_refused: false,
             genesis,
@@ -205,7 +208,8 @@ impl Follower {
     /// Funds are lost if a node answers from a tip of the past, since it would send depositors to an address whose keys may be gone.
     pub fn current(&self, now: Millis) -> Option<&Books> {
         let is_current = |books: &&Books| {
-            books.height() >= self.reached.max(self.signed_from)
+            books.height() >= self.reached
+                && self.is_signed(books)
                 && self.is_no_loser(books.height(), books.block())
         };
         self.at_servers_tip(now).filter(|_| self.work_to_match.is_none()).filter(is_current)
@@ -250,8 +254,10 @@ impl Follower {
             return Some(height);
         }
         // Every other request checks the tip, so that a server which lacks that block is still followed.
-        let tip = self.current(now).map(Books::height).filter(|&it| it > self.genesis.basalt.height);
-        self.asked_for_time = !self.asked_for_time && self.newest_time.is_none() && tip.is_some();
+        let tip = self.current(now).filter(|_| self.newest_time.is_none());
+        let tip = tip.or(self.at_servers_tip(now).filter(|_| self.awaits_signature));
+        let tip = tip.map(Books::height).filter(|&it| it > self.genesis.basalt.height);
+        self.asked_for_time = !self.asked_for_time && tip.is_some();
         if self.asked_for_time {
             return tip;
         }
@@ -274,6 +280,7 @@ impl Follower {
                 && self.books().is_some_and(|books| books.block() == block.hash)
             {
                 self.note_time(&block);
+                self.check_stored_tip(&block);
             }
             return Ok(());
         }
@@ -331,7 +338,7 @@ impl Follower {
                     && self.books().is_some_and(|books| books.height() >= tip)
             }
             Fetched::NoneYet { tip, .. } if self.books().is_some_and(|books| books.block() == tip) => {
-                self.refusal = None;
+                self.refusal.take_if(|_| !self.awaits_signature);
                 true
             }
             Fetched::OtherChain => {
@@ -442,7 +449,7 @@ impl Follower {
     fn connect(&mut self, Waiting { block, tip, rescan }: &Waiting) -> Result<(), Alarm> {
         let (store, Some(books)) = (&*self.store, &mut self.books) else { return Ok(()) };
         let entries = books.connect_block(block, rescan)?;
-        self.refusal = None;
+        (self.refusal, self.awaits_signature) = (None, false);
         self.counts.get_mut().clear();
         let baton = books.baton();
         PRICES.put(store, &books.height().0.into(), &((baton.prices.rate, baton.paid), baton.holder));
@@ -651,7 +658,7 @@ fn note_replaced(store: &dyn store::Store, books: &Books, mined: &[PayoutRecord]
 impl Peg for Follower {
     fn buried(&self) -> Option<BasaltHeight> {
         // Funds are lost if a deposit counts before a signed block vouches for it.
-        let books = self.books().filter(|books| books.height() >= self.signed_from)?;
+        let books = self.books().filter(|books| self.is_signed(books))?;
         let buried = books.height().0.saturating_sub(BURIED_DEPTH - 1);
         Some(BasaltHeight(buried).max(self.genesis.basalt.height))
     }

@@ -367,6 +367,28 @@ fn an_older_network_takes_no_unsigned_block_from_the_height_that_its_settings_na
 }
 
 #[test]
+fn nor_does_it_count_the_unsigned_blocks_that_it_had_stored_before_it_got_that_setting() {
+    let key = chain::testing::device(0);
+    let own = honest(START + 20).signed(&key, START + 5);
+    let forged = own.cut(START).grown(START + 15, 601);
+    let upgraded = |server| {
+        let mut node = Node::at_the_tip_of(server);
+        node.restart();
+        node.follower.require_signatures(key.key(), BasaltHeight(START + 5));
+        node
+    };
+
+    let mut node = upgraded(&forged);
+    assert_eq!(node.follower.buried(), None, "a forged deposit would count");
+    assert_eq!((node.refuses(&forged), node.follower.buried()), (Some(Fault::Unsigned), None));
+    assert!(node.follows(&own) && node.follower.buried().is_some());
+
+    // An honest node need not wait for the next block.
+    let mut node = upgraded(&own);
+    assert!(node.follows(&own) && node.follower.buried().is_some());
+}
+
+#[test]
 fn a_pruning_node_that_leaves_a_branch_needs_no_block_below_its_checkpoints() {
     let mut server = honest(START + 40);
     let mut node = Node::at_the_tip_of(&server.cut(START + 10));

@@ -10,6 +10,7 @@ use super::inquiry::{Branch, Inquiry, Outcome, Standard};
 use super::{Follower, Winner, headers};
 use crate::basalt::BasaltBlock;
 use crate::checked::CheckedBlock;
+use crate::ledger::Books;
 
 impl Follower {
     /// What each block must prove.
@@ -26,6 +27,22 @@ impl Follower {
     pub fn require_signatures(&mut self, key: Key, from: BasaltHeight) {
         if self.proof.block_key.is_none() {
             (self.proof.block_key, self.signed_from) = (Some(key), from);
+            let first_signed = from.max(self.genesis.basalt.height.plus(1));
+            self.awaits_signature = self.books().is_some_and(|it| it.height() >= first_signed);
+        }
+    }
+
+    /// Whether a block whose signature this node has checked vouches for `books`, if any must.
+    pub(super) fn is_signed(&self, books: &Books) -> bool {
+        books.height() >= self.signed_from && !self.awaits_signature
+    }
+
+    /// Takes the books' newest block, which the server has sent again.
+    pub(super) fn check_stored_tip(&mut self, block: &BasaltBlock) {
+        if let Some(height) = self.books().map(Books::height).filter(|_| self.awaits_signature) {
+            let fault = self.proof.check_signature(block.signature.as_ref()).err();
+            (self.awaits_signature, self.refusal) =
+                (fault.is_some(), fault.map(|fault| Refusal { height, fault }));
         }
     }
 
