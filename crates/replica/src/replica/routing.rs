@@ -116,7 +116,17 @@ impl Replica {
             self.tick_soon(now);
         }
         let Self {
-            cx, presence, tracker, downloader, roll_calls, relay, sealing, rejoining, key_copies, ..
+            cx,
+            presence,
+            tracker,
+            downloader,
+            server,
+            roll_calls,
+            relay,
+            sealing,
+            rejoining,
+            key_copies,
+            ..
         } = self;
         cx.peers.entry(from).and_modify(|peer| peer.last_received = now.steady);
         let route = Route::Direct(from);
@@ -124,7 +134,7 @@ impl Replica {
             Direct::Status(status) => self.handle_status(from, status, now)?,
             Direct::Hindered(at, code) => Hindrance::note(cx, from, at, code),
             Direct::Presence(proofs) => self.handle_presence(from, &proofs, now)?,
-            Direct::GetBlocks(request) => sync::serve(cx, from, &request, now),
+            Direct::GetBlocks(request) => server.handle(cx, from, request, now),
             Direct::Batch(batch) => downloader.handle_batch(cx, tracker, from, batch, now)?,
             Direct::Block(block) => _ = relay.blocks.handle(cx, presence, route, block, now)?,
             Direct::CompactBlock(block) => {

@@ -56,6 +56,7 @@ impl Replica {
             self.relay.seals.next_wake(),
             self.relay.requests.next_wake(),
             self.roll_calls.next_wake(),
+            self.server.next_wake(steady),
             self.joining.join.next_wake(steady),
         ];
         timers.into_iter().flatten().fold(self.tick_at, Ord::min)
@@ -98,6 +99,7 @@ impl Replica {
         if !self.joining.join.holds_replay(now.steady) {
             self.downloader.step(&mut self.cx, &self.tracker, &self.rejoining.lost_blocks, now);
         }
+        self.server.step(&mut self.cx, now);
         self.tip_checks.step(&mut self.cx);
         let mining_time = self.clock.for_mining(now);
         if is_tick

@@ -25,6 +25,6 @@ pub(crate) use roll_call::RollCalls;
 pub(crate) use roll_call::Ticket;
 #[cfg(test)]
 pub(crate) use roll_call::parent;
-pub(crate) use serve::serve;
+pub(crate) use serve::Server;
 pub(crate) use tally::do_roll_calls_meet;
 pub(crate) use tracker::SyncTracker;

@@ -1,21 +1,78 @@
 //! Answering a peer that is catching up. That peer validates all that it is sent, so a node serves it in any sync state.
+//!
+//! Identities are free, so each peer's own limit does not keep strangers from filling the link. They share one rate, and take turns at it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use chain::Lookup::{Absent, Found};
 use chain::{Block, Chain};
-use primitives::{BlockId, Now};
+use primitives::{BlockId, Millis, Now, RateLimiter};
 
 use crate::PeerId;
 use crate::context::Context;
-use crate::peers::BYTES_PER_UNIT;
+use crate::peers::{BYTES_PER_UNIT, Peer};
 use crate::wire::{BATCH_BLOCKS, BATCH_BYTES, BATCH_SEALS, Batch, Direct, GetBlocks, encoded_len};
 
 /// The least that a batch is charged to its peer's rate limit.
 const BATCH_UNITS: usize = 20;
 
-pub(crate) fn serve(cx: &mut Context, to: PeerId, request: &GetBlocks, now: Now) {
+/// All strangers together get 32 MB a second, which is twice what one may have.
+const STRANGERS_TIME_PER_UNIT: Duration = Duration::from_micros(125);
+/// How far they may run ahead of that rate, which is 16 MB.
+const STRANGERS_BURST_UNITS: u64 = 4_096;
+
+pub(crate) struct Server {
+    /// The newest request of each stranger that waits, in the order in which they began to.
+    waiting: VecDeque<(PeerId, GetBlocks)>,
+    strangers: RateLimiter,
+}
+
+impl Default for Server {
+    fn default() -> Self {
+        Self { waiting: VecDeque::new(), strangers: RateLimiter::new(STRANGERS_TIME_PER_UNIT) }
+    }
+}
+
+impl Server {
+    pub(crate) fn handle(&mut self, cx: &mut Context, from: PeerId, request: GetBlocks, now: Now) {
+        let members = cx.chain.office().signers.members();
+        let is_known = |peer: &Peer| peer.is_known() || members.iter().any(|it| peer.holds(&it.key));
+        if cx.peers.get(&from).is_some_and(is_known) {
+            serve(cx, from, &request, now);
+            return;
+        }
+        match self.waiting.iter_mut().find(|it| it.0 == from) {
+            Some(place) => place.1 = request,
+            None => self.waiting.push_back((from, request)),
+        }
+        self.step(cx, now);
+    }
+
+    pub(crate) fn step(&mut self, cx: &mut Context, now: Now) {
+        self.waiting.retain(|it| cx.peers.contains_key(&it.0));
+        while self.strangers.debt(now.steady) <= STRANGERS_BURST_UNITS
+            && let Some((to, request)) = self.waiting.pop_front()
+        {
+            let units = serve(cx, to, &request, now);
+            self.strangers.charge(units as u64, now.steady);
+        }
+    }
+
+    pub(crate) fn next_wake(&self, now: Millis) -> Option<Millis> {
+        let excess = self.strangers.debt(now).saturating_sub(STRANGERS_BURST_UNITS);
+        let wait = STRANGERS_TIME_PER_UNIT * excess as u32;
+        (!self.waiting.is_empty()).then(|| now + Millis::from(wait) + Millis(1))
+    }
+}
+
+/// Returns the size of the batch, in a rate limit's units.
+fn serve(cx: &mut Context, to: PeerId, request: &GetBlocks, now: Now) -> usize {
     let batch = batch(&cx.chain, request);
-    cx.peers.charge(to, BATCH_UNITS + encoded_len(&batch) / BYTES_PER_UNIT, now);
+    let units = encoded_len(&batch) / BYTES_PER_UNIT;
+    cx.peers.charge(to, BATCH_UNITS + units, now);
     cx.outbox.send([to], &Direct::Batch(batch));
+    units
 }
 
 fn batch(chain: &Chain, request: &GetBlocks) -> Batch {
