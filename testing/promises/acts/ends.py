@@ -98,6 +98,7 @@ def audit(cluster, nodes, thefts):
         if code != 1:  # That code means that it could not finish.
             break
     findings = {name: value for name, value in said.items() if name != "signed"} if isinstance(said, dict) else said
-    is_right = code == 3 and thefts[0] in said["finding"] and said["besides"] is None if thefts else code == 0
+    passes = code == 0 or (code == 5 and said["up_to_date_by"] == "devices_word")  # Only in an emergency without seals.
+    is_right = code == 3 and thefts[0] in said["finding"] and said["besides"] is None if thefts else passes
     cluster.note("audit", is_right, f"exit {code}: {str(findings)[:1500]}")
     return said.get("signed", []) if isinstance(said, dict) else []
