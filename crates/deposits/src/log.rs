@@ -137,6 +137,11 @@ impl DepositLog {
         tracker.records.give_up(last, first_credit, sieve);
     }
 
+    /// It stays true for as long as the store lasts.
+    pub fn has_joined_or_pruned(&self) -> bool {
+        self.rereads.before_snapshot.has_begun()
+    }
+
     /// Whether it has derived the addresses of every sealed watch.
     pub fn has_indexed(&self, chain: &Chain, tracker: &Tracker) -> bool {
         let newest = chain.newest_election(chain.sealed()).map(|it| it.epoch());

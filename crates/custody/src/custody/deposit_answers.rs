@@ -78,6 +78,11 @@ impl<'a> Deposits<'a> {
         self.log.has_indexed(chain, self.tracker)
     }
 
+    /// Whether this node has started from a snapshot that may have left out the watches of retired sets.
+    pub fn may_lack_retired_watches(self) -> bool {
+        self.log.has_joined_or_pruned() && self.follower.books().is_none_or(|it| it.oldest_guarded() > 0)
+    }
+
     /// How many of this node's watches and sightings no sealed block holds yet. They may be lost with its disk.
     pub fn unsealed(self) -> usize {
         self.tracker.unsealed() as usize

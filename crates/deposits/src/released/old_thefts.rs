@@ -20,7 +20,7 @@ const READ_AGAIN: Table<(), ()> = Table::state("deposits/read-again-for-thefts")
 pub fn look_for_them(genesis: &Genesis, follower: &mut Follower, log: &DepositLog, records: &Records) {
     // A node that has joined or pruned lists no such deposit.
     let may_have_any = !genesis.first_rules().includes(Rules::SECOND)
-        && !log.rereads.before_snapshot.has_begun()
+        && !log.has_joined_or_pruned()
         && READ_AGAIN.get(&*records.store, &()).is_none();
     if may_have_any && has_one_vanished(follower, records) && follower.read_again() {
         READ_AGAIN.put(&*records.store, &(), &());

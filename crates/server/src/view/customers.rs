@@ -54,12 +54,21 @@ impl View<'_> {
         let deposits = self.custody.deposits();
         match address.and_then(|address| deposits.watched(address)) {
             Some(it) => Ok(it),
-            // One that has joined never had the watches of the sets that had retired by then.
             None if address.is_some()
                 && deposits.has_read_watches(self.chain)
                 && let Some(height) = self.chain.pruned_height() =>
             {
                 Err(replica::Unready::Pruned(height).into())
+            }
+            None if address.is_some()
+                && deposits.has_read_watches(self.chain)
+                && deposits.may_lack_retired_watches() =>
+            {
+                Err(HttpError::advise(
+                    ErrorCode::Pruned,
+                    "this node watches no such address, but it has started from a snapshot, and lacks those of the signer sets that had retired by then",
+                    "Ask a node that has read the chain from genesis.",
+                ))
             }
             None if address.is_none() || deposits.has_read_watches(self.chain) => {
                 Err(HttpError::new(ErrorCode::NotFound, "this node watches no such deposit address"))

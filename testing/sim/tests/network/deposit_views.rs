@@ -4,7 +4,7 @@ mod seeded;
 mod shop;
 
 use bitcoin::TxOut;
-use deposits::status::deposits::DepositState;
+use deposits::status::deposits::{DepositState, forwards};
 use deposits::status::feed::FeedPlace;
 use primitives::{BasaltHeight, Sats};
 use sim::{HostId, Operators, Topology};
@@ -54,8 +54,9 @@ fn a_deposit_that_still_waited_in_the_vault_at_the_snapshot_is_shown_and_then_st
 
     shop.compare(host);
     let (now, cluster) = (BasaltHeight(shop.trial.cluster.ledger().height()), &shop.trial.cluster);
+    let sealed = chain(cluster, host).sealed().height;
     let (waiting, opened) =
-        reader(cluster, host).map(|it| (it.of_transaction(reward.txid), it.log_place(now))).unwrap();
+        reader(cluster, host).map(|it| (it.of_transaction(reward.txid), it.log_place(sealed, now))).unwrap();
     assert!(matches!(waiting[0].state, DepositState::Arrived { credit: None, .. }), "{waiting:?}");
 
     shop.hurry(basalt::COINBASE_MATURITY);
@@ -65,6 +66,68 @@ fn a_deposit_that_still_waited_in_the_vault_at_the_snapshot_is_shown_and_then_st
     let told = reader.saved_since(owner(), opened, 10);
     assert_eq!(told.deposits, reader.of_transaction(reward.txid));
     assert_eq!(reader.saved_since(owner(), told.next, 10).deposits, []);
+}
+
+/// A stream first sends the withdrawals that its reader has missed, which can take minutes.
+#[test]
+fn a_stream_reports_a_deposit_that_is_saved_between_its_opening_and_its_first_look_at_deposits() {
+    let (mut shop, host) = shop();
+    let to = shop.address(0, 1);
+    shop.watch(&to);
+    let txid = shop.pay(&[&to], COIN);
+    let opened_at = chain(&shop.trial.cluster, host).sealed().height;
+
+    shop.await_saved(txid);
+    shop.compare(host);
+
+    let (cluster, above_it) = (&shop.trial.cluster, BasaltHeight(shop.trial.cluster.ledger().height()));
+    let reader = reader(cluster, host).unwrap();
+    let told = |opened_at| reader.saved_since(owner(), reader.log_place(opened_at, above_it), 10).deposits;
+    assert_eq!(told(opened_at), reader.of_transaction(txid));
+    assert_eq!(told(chain(cluster, host).sealed().height), []);
+}
+
+#[test]
+fn a_node_that_was_stopped_for_over_a_week_finds_a_payment_from_its_first_day_away() {
+    let (mut shop, host) = shop();
+    shop.trial.cluster.forbid_joining(host);
+    shop.trial.cluster.crash(host);
+    let stuck = shop.address(0, 1).with_no_room_for_a_fee();
+    shop.watch(&stuck);
+    let txid = shop.pay(&[&stuck], COIN);
+    shop.hurry(u32::from(RECLAIM_AFTER_BLOCKS) + 100);
+
+    shop.trial.cluster.start(host);
+
+    shop.compare(host);
+    let told = reader(&shop.trial.cluster, host).unwrap().of_transaction(txid);
+    assert!(matches!(told[0].state, DepositState::NotForwarded { .. }));
+}
+
+#[test]
+fn a_joined_node_knows_that_it_lacks_the_addresses_of_a_set_that_had_retired() {
+    let (mut shop, host) = shop();
+    let old = shop.address(0, 1);
+    shop.watch(&old);
+    let address = books::coins::Address(old.vault.deposit_addresses().output_key(old.terms));
+    let view = |shop: &Shop, host| {
+        let deposits = shop.trial.cluster.replica(host).unwrap().custody().deposits();
+        (deposits.watched(address).is_some(), deposits.may_lack_retired_watches())
+    };
+    shop.join(host);
+    shop.compare(host);
+    assert_eq!(view(&shop, host), (true, false));
+
+    shop.until("the set has stopped forwarding", |it| {
+        let replica = it.replica(ARCHIVE).unwrap();
+        let reader = reader(it, ARCHIVE);
+        reader.is_some_and(|it| !forwards(replica.chain(), it.books, old.vault.epoch()))
+    });
+    shop.hurry(2 * u32::from(RECLAIM_AFTER_BLOCKS) + 100);
+    shop.join(host);
+
+    shop.compare(host);
+    assert_eq!([ARCHIVE, host].map(|it| view(&shop, it)), [(true, false), (false, true)]);
 }
 
 /// Each payment to the older set waits for a sweep, so some reach the vault in a pruned block and are credited in a later one.

@@ -213,7 +213,9 @@ impl Answers {
         reader.check_feed(owner(), first).ok()?;
         let feed = Some(reader.feed(owner(), fed_from, usize::MAX)).filter(|it| !it.has_more)?.items;
         let since = reader.chain.pruned_basalt_height().map_or(BasaltHeight::ZERO, |it| it.plus(1));
-        let streamed = reader.saved_since(owner(), reader.log_place(since), usize::MAX).deposits;
+        let streamed = reader
+            .saved_since(owner(), reader.log_place(chain(cluster, host).sealed().height, since), usize::MAX)
+            .deposits;
         let pending = comparable(reader.pending(owner(), None, usize::MAX).0);
         let (listed, streamed) = (comparable(listed), comparable(streamed));
         Some(Self { by_txid, listed, is_cut_short, pending, fed_from, feed, streamed })
