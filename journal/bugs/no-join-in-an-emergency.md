@@ -16,8 +16,14 @@ An earlier payout could have served as the anchor instead. But it may lead only 
 
 ## What is left
 
-A proof of a balance is one file with the same bound, and still cannot be made in an emergency. A joiner also needs all of Basalt's blocks since the snapshot, and keeps the headers of only the last 8,192 in a form that the books can go on from.
+A joiner needs all of Basalt's blocks since the snapshot, and keeps the headers of only the last 8,192 in a form that the books can go on from.
 
 ## Test
 
-`a_snapshot_that_is_too_far_back_for_one_proof_is_reached_by_whole_pages` in `join/src/joiner.rs` has the joiner's side. `join/src/proof.rs` has the peer's, and `a_balance_can_be_proved_in_an_emergency`, which is expected to fail.
+`a_snapshot_that_is_too_far_back_for_one_proof_is_reached_by_whole_pages` in `join/src/joiner.rs` has the joiner's side. `join/src/proof.rs` has the peer's, and `a_balance_can_be_proved_in_an_emergency`.
+
+## Proofs of balances
+
+Such a proof had the same bound, though its file and its check have none. Sending all 80,000 headers at once would have made one call cost the node 27 MB, for anyone who asks. So the route takes `from` and gives pages of 12,000. A client that does not ask for pages is refused as before, since an older wallet would call a part of a proof false.
+
+The wallet takes up to a million headers. `the_headers_may_come_in_pages_as_in_an_emergency` is its side, with a proxy that cuts a real proof in two. No test runs a real emergency of that length.

@@ -64,8 +64,8 @@ pub use federation::{Approval, ApprovedChange, DeviceChange, Federation, Propose
 pub use feed::{FeedCursor, FeedEntry, FeedEntryKind, FeedPage, FeedQuery, UndoneCredit};
 pub use meanings::meanings;
 pub use money::{
-    Account, AccountProof, AddressRole, AtRisk, Balance, Coin, Hold, HoldCause, Prices, Quote, QuoteQuery,
-    Recycle, SafeToForget, VaultAddress, VaultQuery, VaultSummary, Waypoint,
+    Account, AccountProof, AddressRole, AtRisk, Balance, Coin, Hold, HoldCause, Prices, ProofQuery, Quote,
+    QuoteQuery, Recycle, SafeToForget, VaultAddress, VaultQuery, VaultSummary, Waypoint,
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use pause::{Pause, SetPause};

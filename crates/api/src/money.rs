@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Script, ScriptBuf};
 use chain::Tariff;
-use primitives::{BasaltHeight, Bech32Key, Epoch, FeeRate, Key, RequestId, Sats};
+use primitives::{BasaltHeight, Bech32Key, Epoch, FeeRate, Height, Key, RequestId, Sats};
 use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
@@ -296,6 +296,17 @@ pub struct AccountProof {
     pub buried: BasaltHeight,
     /// The Basalt blocks that are worth reading on the way to it from the last step of `/vault/walk`.
     pub waypoints: Vec<BasaltHeight>,
+    /// The `from` of the next page of headers, if there is one. The last page has the `buried` and the `waypoints` that count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<Height>,
+}
+
+/// Asks for a proof of a balance in pages.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ProofQuery {
+    /// Gives up to 12,000 headers from this height on. Begin with 0. Without it, a proof that has more is refused, as in an emergency.
+    pub from: Option<Height>,
 }
 
 /// A Basalt block that holds a payout of the vault.

@@ -22,9 +22,19 @@ pub struct SnapshotProof {
 impl SnapshotProof {
     /// For the newest snapshot that `chain` keeps and that `end` can vouch for.
     pub fn of(chain: &Chain, end: BlockId) -> Option<Self> {
-        let first = carrier_for(chain, end).filter(|&first| end.height.since(first) < MAX_HEADERS as u64)?;
-        let Found(carrier) = chain.block_at(first) else { return None };
-        Some(Self { headers: headers(chain, first, end)?, body: carrier.body })
+        carrier_for(chain, end).filter(|&first| end.height.since(first) < MAX_HEADERS as u64)?;
+        Some(Self::page(chain, end, Height::ZERO)?.0)
+    }
+
+    /// The same with only a page of its headers, none below `from`, and the height at which the next page begins. The snapshot may be
+    /// any way back.
+    pub fn page(chain: &Chain, end: BlockId, from: Height) -> Option<(Self, Option<Height>)> {
+        let carrier = carrier_for(chain, end)?;
+        let Found(block) = chain.block_at(carrier) else { return None };
+        let first = from.clamp(carrier, end.height);
+        let last = end.height.min(first.plus(MAX_HEADERS as u64 - 1));
+        let next = (last < end.height).then(|| last.next());
+        Some((Self { headers: headers(chain, first, last)?, body: block.body }, next))
     }
 
     /// The commitment, if the headers are one chain from its block to `end`.
@@ -49,7 +59,7 @@ impl Ancestors {
     pub(crate) fn of(chain: &Chain, end: BlockId) -> Option<Self> {
         let first = end.height.minus(MAX_HEADERS as u64 - 1);
         carrier_for(chain, end).filter(|&carrier| carrier < first)?;
-        Some(Self { headers: headers(chain, first, end)? })
+        Some(Self { headers: headers(chain, first, end.height)? })
     }
 
     /// The oldest, if they are a whole page that ends at `end`.
@@ -64,10 +74,10 @@ fn carrier_for(chain: &Chain, end: BlockId) -> Option<Height> {
     crate::state::carriers(chain).into_iter().map(|it| it.height).filter(|&it| it <= end.height).max()
 }
 
-fn headers(chain: &Chain, first: Height, end: BlockId) -> Option<Vec<Header>> {
+fn headers(chain: &Chain, first: Height, last: Height) -> Option<Vec<Header>> {
     let header =
         |height| if let Found(header) = chain.header_at(Height(height)) { Some(header) } else { None };
-    (first.0..=end.height.0).map(header).collect()
+    (first.0..=last.0).map(header).collect()
 }
 
 /// `None` unless `headers` are one chain that ends at `end`.
@@ -122,11 +132,18 @@ mod tests {
         assert_eq!(SnapshotProof::of(&chain, further).unwrap().check(further), Some(commitment));
     }
 
-    /// The proof of a balance is made of one such proof, and has no pages.
     #[test]
-    #[should_panic(expected = "the snapshot is too far back")]
     fn a_balance_can_be_proved_in_an_emergency() {
-        let (chain, _) = in_an_emergency();
-        assert!(SnapshotProof::of(&chain, chain.tip()).is_some(), "the snapshot is too far back");
+        let (chain, commitment) = in_an_emergency();
+        let page =
+            |from| SnapshotProof::page(&chain, chain.tip(), from).expect("the snapshot is too far back");
+
+        let (mut proof, next) = page(Height::ZERO);
+        let (rest, end) = page(next.unwrap());
+
+        assert_eq!((proof.headers.len(), end), (MAX_HEADERS, None));
+        proof.headers.extend(rest.headers);
+        assert_eq!(proof.check(chain.tip()), Some(commitment));
+        assert_eq!(page(Height::MAX).0.headers, [chain.tip_header()]);
     }
 }

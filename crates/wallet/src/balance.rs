@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use api::{AccountProof, ClientError};
+use api::{AccountProof, ClientError, ErrorCode, ProofQuery};
 use audit::{BALANCE_PROOF_VERSION, BalanceProof, Borsh, Mined, ProvenBalance};
 use bitcoin::BlockHash;
 use books::step::{Raw, Step};
@@ -18,6 +18,10 @@ use super::walk::Walker;
 use super::{Wallet, files, names, with_retries};
 use crate::amount::Amount;
 use crate::output::advise;
+
+/// Those of about a year, which still fit the file. A node could otherwise send headers for ever.
+const MOST_HEADERS: usize = 1_000_000;
+const MOST_PAGES: usize = 100;
 
 #[derive(clap::Args)]
 pub(super) struct ProveArgs {
@@ -57,9 +61,7 @@ impl Wallet {
         let Some(genesis) = genesis else { return self.output.show(&account, &rows) };
 
         // A node that has no proof now must not keep the balance from being shown, so it is asked only once.
-        let proof = async {
-            self.prove(&genesis, key.0, self.node.even_if_behind().account_proof(key.0).await?).await
-        };
+        let proof = async { self.prove(&genesis, key.0, self.nodes_proof(key.0).await?).await };
         let mut json = serde_json::to_value(account)?;
         match proof.await {
             Ok((_, proven)) => {
@@ -90,7 +92,7 @@ impl Wallet {
         let advice = "Give it with --genesis. Get it from a source that you trust, since a node could prove any balance from a false one.";
         let missing = || advise("proving a balance takes the network's genesis file", advice);
         let genesis = self.known_genesis().await?.ok_or_else(missing)?;
-        let given = with_retries(async || self.node.even_if_behind().account_proof(key).await).await?;
+        let given = with_retries(async || self.nodes_proof(key).await).await?;
         let (proof, proven) = self.prove(&genesis, key, given).await.map_err(with_advice)?;
         files::write_new(&out, &proof)?;
         self.show_balance(&proven, ("wrote", out.display().to_string()))
@@ -105,6 +107,29 @@ impl Wallet {
         let proven = proof.check(&genesis, trusted);
         let proven = proven.map_err(|why| proves_nothing(file, why, block.and(Some(height)), "proof"))?;
         self.show_balance(&proven, ("", "The file says nothing of what the account has held since.".into()))
+    }
+
+    /// The node's part of a proof. In an emergency the snapshot is so far back that its headers come in pages.
+    async fn nodes_proof(&self, key: Key) -> Result<AccountProof, ClientError> {
+        let node = self.node.even_if_behind();
+        let page = async |from| node.account_proof_page(key, ProofQuery { from: Some(from) }).await;
+        let mut proof = match node.account_proof(key).await {
+            // Release 0.4.0 has no pages.
+            Err(refusal) if refusal.code() == Some(ErrorCode::NotReady) => {
+                page(Height::ZERO).await.or(Err(refusal))?
+            }
+            whole => return whole,
+        };
+        for _ in 1..MOST_PAGES {
+            let Some(from) = proof.next.filter(|_| proof.headers.len() < MOST_HEADERS) else { break };
+            let mut later = with_retries(async || page(from).await).await?;
+            proof.headers.append(&mut later.headers);
+            proof =
+                AccountProof { next: later.next, buried: later.buried, waypoints: later.waypoints, ..proof };
+        }
+        let too_far =
+            || advise("the node's snapshot is too far back for a proof", "Ask another node.").into();
+        if proof.next.is_none() { Ok(proof) } else { Err(too_far()) }
     }
 
     /// Joins what the node has `given` to genesis, along the user's own Basalt server.

@@ -77,7 +77,13 @@ impl Client {
 
     /// An account's row in a snapshot, and the way there from a payout. Nothing in it has been checked.
     pub async fn account_proof(&self, key: Key) -> Result<crate::AccountProof> {
-        self.json(self.get(&format!("accounts/{}/proof", Bech32Key(key))).query(&self.behind)).await
+        self.account_proof_page(key, crate::ProofQuery::default()).await
+    }
+
+    /// The same, with a page of its headers.
+    pub async fn account_proof_page(&self, key: Key, page: crate::ProofQuery) -> Result<crate::AccountProof> {
+        let path = format!("accounts/{}/proof", Bech32Key(key));
+        self.json(self.get(&path).query(&page).query(&self.behind)).await
     }
 
     /// An account's saved deposits and requests, and the transfers to it, newest first. The node must keep the index.

@@ -52,6 +52,7 @@ async fn a_balance_is_proved_from_genesis_and_one_block_and_no_node_can_prove_an
     assert_eq!([&honest["balance"], &honest["exists"]], [&json!(BALANCE), &json!(true)]);
 
     a_lying_node_gets_no_false_balance_proved(&network).await;
+    the_headers_may_come_in_pages_as_in_an_emergency(&network).await;
     nothing_is_proved_from_a_genesis_that_the_node_has_chosen(&network).await;
 
     // Neither the node nor the wallet can now replay or walk from genesis.
@@ -70,6 +71,24 @@ async fn a_balance_is_proved_from_genesis_and_one_block_and_no_node_can_prove_an
     NODES.into_iter().for_each(|node| network.kill(node));
     both_checkers_agree(&network, "own.json", Some(BALANCE)).await;
     both_checkers_agree(&network, "absent.json", None).await;
+}
+
+async fn the_headers_may_come_in_pages_as_in_an_emergency(network: &Network) {
+    // The first answer is cut up, since a newer snapshot may come between two calls.
+    let whole = std::sync::OnceLock::new();
+    let halve = move |path: &str, _, answer: &mut Value| {
+        if path.contains("/proof") && !path.contains("from=") {
+            *answer = json!(api::Error::new(api::ErrorCode::NotReady, "too far back"));
+        } else if path.contains("/proof") {
+            *answer = whole.get_or_init(|| answer.clone()).clone();
+            let headers = answer["headers"].as_array_mut().unwrap();
+            let later = headers.split_off(1);
+            if path.contains("from=0") { answer["next"] = json!(1) } else { *headers = later }
+        }
+    };
+    let node = proxy::start(network.operator_url("device-1"), halve).await;
+    let shown = wallet(network, &format!("balance --genesis genesis.json --node {node}")).await.unwrap();
+    assert_eq!(shown["proved"]["balance"], BALANCE, "{shown}");
 }
 
 async fn nothing_is_proved_from_a_genesis_that_the_node_has_chosen(network: &Network) {

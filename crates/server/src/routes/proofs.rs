@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use api::{AccountProof, BehindQuery, Encoded, ErrorCode, Page, PageQuery};
+use api::{AccountProof, BehindQuery, Encoded, ErrorCode, Page, PageQuery, ProofQuery};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use chain::{ACCOUNT_ROWS, Chain};
@@ -20,16 +20,18 @@ use crate::view::need::{BOTH_CHAINS, NOTHING};
 ///
 /// Together with `/vault/walk` and Basalt's headers, it proves the balance to someone who has only genesis. It costs as much as the longest
 /// page. The answer is `not_found` until the network has such a snapshot, and `not_ready` from a node that lacks it.
-#[utoipa::path(get, path = "/accounts/{key}/proof", tag = "accounts", params(("key" = String, Path), BehindQuery), responses((status = OK, body = AccountProof)))]
+#[utoipa::path(get, path = "/accounts/{key}/proof", tag = "accounts", params(("key" = String, Path), ProofQuery, BehindQuery), responses((status = OK, body = AccountProof)))]
 pub(super) async fn account_proof(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Path(Bech32Key(key)): Path<Bech32Key>,
+    Query(page): Query<ProofQuery>,
     Query(query): Query<BehindQuery>,
 ) -> Result<Json<AccountProof>> {
     quota.spend_on(api::MAX_PAGE)?;
     let (chain, anchor) = to_prove_from(&app, query).await?;
-    let proof = off_thread(chain, move |chain| anchor.map_or(Ok(None), |anchor| prove(chain, anchor, key)));
+    let proof =
+        off_thread(chain, move |chain| anchor.map_or(Ok(None), |anchor| prove(chain, anchor, key, page)));
     if let Some(proof) = proof.await?? {
         return Ok(Json(proof));
     }
@@ -74,6 +76,7 @@ fn prove(
     chain: &Chain,
     (buried, relies_on): (BasaltHeight, BlockId),
     key: Key,
+    page: ProofQuery,
 ) -> Result<Option<AccountProof>> {
     if !chain.commitments().any(|(carrier, _)| carrier.height <= relies_on.height) {
         return Ok(None);
@@ -84,7 +87,16 @@ fn prove(
     };
     let (store, not_kept) =
         (chain.store(), || lacks(&"it keeps no snapshot that a buried payout vouches for"));
-    let SnapshotProof { headers, body } = SnapshotProof::of(chain, relies_on).ok_or_else(not_kept)?;
+    let (SnapshotProof { headers, body }, next) =
+        SnapshotProof::page(chain, relies_on, page.from.unwrap_or_default()).ok_or_else(not_kept)?;
+    if page.from.is_none() && next.is_some() {
+        let problem = "the newest snapshot is too far back for one page of headers";
+        return Err(HttpError::advise(
+            ErrorCode::NotReady,
+            problem,
+            "Ask for it in pages, beginning with from=0.",
+        ));
+    }
     let manifest =
         body.annex.as_ref().and_then(|it| custody::snapshots::manifest(store, it.snapshot()?.root));
     let rows = RowProof::of(manifest.ok_or_else(not_kept)?, &*store.shelf(), ACCOUNT_ROWS, &key.0);
@@ -95,6 +107,7 @@ fn prove(
         headers: headers.iter().map(Encoded::of).collect(),
         buried,
         waypoints: books::waypoints::waypoints(store, walked, buried).collect(),
+        next,
     }))
 }
 
