@@ -1,6 +1,6 @@
 # Faulty devices that fill the overlap of two quorums make two histories final
 
-We found it with [the model](../model.md). `nor_do_four_liars_and_three_replaced_machines` shows it for two seals. `four_liars_do_not_undo_a_seal_after_the_deadline` is new, and shows it for a seal and an emergency payout. Both are expected to fail.
+We found it with [the model](../model.md). `nor_do_four_liars_and_three_replaced_machines` shows it for two seals. `four_liars_do_not_undo_a_seal_after_the_deadline` is new, and shows it for a seal and an emergency payout. Both were expected to fail, and have [other names now](#a-second-round-secret-tickets-and-a-lead).
 
 ## Why no rule of the devices closes it
 
@@ -22,3 +22,7 @@ We ran 78 other stories, and eight failed. Three of `clocks` and `the_polka_of_a
 
 A member could let go only on proof that its block has no seal. Devices are the only source of that, and it must come from eleven while four are dead. Those are the seven liars and the four that were absent, so a lock that can be released adds nothing.
 Members that agreed among themselves, with rounds and records that survive old disks, would be a second federation of anonymous miners. We did not build that.
+
+## A second round, secret tickets and a lead
+
+[A later attempt](../members-second-round.md) modelled a second round among the members, and counted what secret tickets and a reluctance to reorganize would gain. None was built. Both stories are expected to fail again, as `four_liars_and_three_replaced_machines_do_not_undo_a_seal` and `nor_do_four_liars_after_the_deadline`.
