@@ -55,7 +55,7 @@ The old tests stopped at the first sign of harm. Running on from there showed th
 | No block key, and false servers at one layer | Nothing false is sealed. | So it was, for either layer. |
 | Two lagging devices, of five and not of four | They give no answer. | So it was. |
 
-So "the nodes halt" was too strong. A node whose seal an emergency payout has contradicted may only stop answering. We did not trace why it does not halt.
+So "the nodes halt" was too strong. A node whose seal an emergency payout has contradicted may only stop answering. We [traced and fixed that](bugs/long-rival-raises-no-alarm.md) later.
 
 ## Moves that can be doubted
 

@@ -50,7 +50,9 @@ Its attestations count only above that number, so if half the weight holds it, n
 We built the obvious cure, in which a node accepts a committed seal with a higher number even on an older block, so that all go on from the highest. The test then passed. We did not keep it. It gives up the rule that seals only go forward,
 which `seals_only_go_forward_and_may_skip_numbers` and the simulation both check. One old attestation would serve for any number of seals, each of which makes every device drop its lock. And the devices would still have the next way.
 
-**A seating that the others go round, which most of the weight has seen.** Basalt frees such a node only once a handover is buried, and that needs the signatures of these very members. They too must be wiped.
+Since [a quorum takes floors after 40 s](../when-to-take-a-floor.md#when) without a seal, this case ends by itself, because a recovery seal has the highest number that its block allows. `seals_resume_by_themselves_although_the_members_were_shown_a_high_number` shows it.
+
+**A seating that the others go round, which most of the weight has seen.** Basalt frees such a node only once a handover is buried, and that needs the signatures of these very members. They too must be wiped. `members_that_were_shown_a_seating_which_the_others_go_round_catch_up_by_themselves` is expected to fail. A node could take the next seating if its attestations happened to hold half the weight of its own office too, but hostile devices choose those attestations, so we did not build that.
 What they are shown is a block that only a past committee has attested, which is also what a private fork by sold keys looks like. A node could trust that committee for as long as it holds the baton. We did not build that,
 because the devices would then hand the baton on first, and the node could no longer tell the two apart.
 

@@ -107,6 +107,8 @@ pub(crate) struct PeerDownload {
     pub(crate) wanted: Option<BlockId>,
     /// The last block of its last batch. On a long fork our own best chain does not show how far we have got.
     pub(crate) cursor: Option<BlockId>,
+    /// The same, if a final block rules that one out. The chain does not keep it, but must hear of it if Basalt has paid from there.
+    pub(crate) rival_cursor: Option<BlockId>,
     /// This node's tip at the time, if the last batch was empty although the peer had sealed more.
     pub(crate) sent_nothing_above: Option<primitives::Height>,
     pub(crate) in_flight: Option<InFlight>,

@@ -18,7 +18,7 @@ const DYING: HostId = HostId(2);
 const PRODUCER: HostId = HostId(3);
 
 /// Empty blocks by the spare rig on `parent`, up to `lead` above the tip of `host`.
-fn heavier_branch(cluster: &Cluster, host: HostId, mut parent: Header, lead: u64) -> Vec<Block> {
+pub(crate) fn heavier_branch(cluster: &Cluster, host: HostId, mut parent: Header, lead: u64) -> Vec<Block> {
     let (chain, (rig, owner)) = (chain(cluster, host), cluster.topology().spare_rig());
     let (genesis, lottery) = (chain.genesis(), chain.lottery());
     let length = chain.tip().height.plus(lead).since(parent.height);
@@ -31,7 +31,7 @@ fn heavier_branch(cluster: &Cluster, host: HostId, mut parent: Header, lead: u64
     (0..length).map(mine).collect()
 }
 
-fn show(cluster: &mut Cluster, host: HostId, blocks: &[Block]) {
+pub(crate) fn show(cluster: &mut Cluster, host: HostId, blocks: &[Block]) {
     cluster.call(host, |replica, now| {
         blocks.iter().for_each(|block| replica.submit_block(block.clone(), now).unwrap())
     });
@@ -467,6 +467,16 @@ fn a_wiped_device_takes_its_own_mark_as_proof_of_the_settlement() {
     drop_stale_blocks(&mut trial.cluster);
     Loss::Disk.strike(&mut trial.cluster, WIPED, &MemoryStore::default());
     [WIPED, LOCKED].into_iter().for_each(|host| trial.cluster.start(host));
+    assert_that_payments_resume(trial);
+}
+
+/// Peers do not pass on the blocks that buried the payout.
+#[test]
+#[should_panic(expected = "payments have stopped")]
+fn payments_resume_although_no_stale_blocks_bear_out_the_settlement() {
+    let mut trial = with_a_settlement_undone_that_rivals_a_polka(10_000);
+    drop_stale_blocks(&mut trial.cluster);
+    trial.cluster.start(LOCKED);
     assert_that_payments_resume(trial);
 }
 

@@ -521,7 +521,9 @@ fn expect_a_halt_and_no_double_payment(mut trial: Trial) {
     let (kept, lost): (Vec<_>, Vec<_>) =
         cluster.hosts().partition(|&host| chain(cluster, host).on_best_chain(told).found());
     assert!(kept.contains(&HostId(0)) && !lost.is_empty());
-    assert!(lost.iter().all(|&host| cluster.replica(host).unwrap().halt_reason().is_some()));
+    let silent =
+        Vec::from_iter(cluster.hosts().filter(|&it| cluster.replica(it).unwrap().halt_reason().is_none()));
+    assert!(silent.is_empty(), "{silent:?} raise no alarm");
     assert!(kept.into_iter().all(|host| !answers(cluster, host)));
     expect_no_double_payment(&trial);
 }
@@ -530,6 +532,13 @@ fn expect_a_halt_and_no_double_payment(mut trial: Trial) {
 #[test]
 fn four_liars_and_three_replaced_machines_halt_the_nodes_but_have_nothing_paid_twice() {
     expect_a_halt_and_no_double_payment(with_liars_in_the_overlap(Loss::Machine, 4));
+}
+
+/// The members attest both forks. `journal/members-second-round.md` says what it would cost to stop that.
+#[test]
+#[should_panic(expected = "have finalized another history than the one that a client was told")]
+fn four_liars_and_three_replaced_machines_do_not_undo_a_seal() {
+    expect_one_history(with_liars_in_the_overlap(Loss::Machine, 4));
 }
 
 /// So many signers of a seal deny it, and meet the four devices that missed it until the deadline has passed.
@@ -560,6 +569,12 @@ fn three_liars_do_not_undo_a_seal_after_the_deadline() {
 #[test]
 fn four_liars_after_the_deadline_halt_the_nodes_but_have_nothing_paid_twice() {
     expect_a_halt_and_no_double_payment(with_liars_after_the_deadline(4));
+}
+
+#[test]
+#[should_panic(expected = "have finalized another history than the one that a client was told")]
+fn nor_do_four_liars_after_the_deadline() {
+    expect_one_history(with_liars_after_the_deadline(4));
 }
 
 fn all_disks_or_three_machines_rejoin_by_themselves_while_four_other_devices_are_dead(loss: Loss) {
