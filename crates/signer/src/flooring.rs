@@ -91,7 +91,7 @@ impl Signer {
         self.lock().state.offered()?;
         let (footing, (_, secret)) = (self.footing(chain, challenge)?, self.keys.device(chain.federation())?);
         let term = Term::new(chain.network(), secret.key(), footing.seal.0, footing.basalt);
-        Some(self.with_hot_key(secret, term, |hot_key| SignedFooting {
+        Some(self.with_hot_key(chain, secret, term, |hot_key| SignedFooting {
             footing,
             certificate: hot_key.certificate,
             signature: hot_key.secret.sign(&footing.digest()),

@@ -53,7 +53,7 @@ impl Signer {
     ) -> Option<Origin> {
         let ((_, secret), office) = (self.keys.device(chain.federation())?, chain.office().epoch());
         let term = Term::new(chain.network(), secret.key(), office, basalt);
-        Some(self.with_hot_key(secret, term, |hot_key| Origin::sign(hot_key, office, basalt, message)))
+        Some(self.with_hot_key(chain, secret, term, |hot_key| Origin::sign(hot_key, office, basalt, message)))
     }
 
     /// Whether `device` is in office, and has sent `message` within six blocks of `basalt`, under a hot key that is still good.

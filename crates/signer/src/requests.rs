@@ -8,7 +8,7 @@ use chain::{
 use primitives::{BlockId, Digest, Epoch, GenesisHash, Key, SealNumber, SecretKey, Signature};
 use snapshot::Commitment;
 
-use crate::hot_key::{Certificate, HotKey, Term};
+use crate::hot_key::{Certificate, HotKey, Span, Term};
 use crate::meter::Purpose;
 use crate::signer::Signer;
 use crate::word::{Assurance, Word};
@@ -115,7 +115,7 @@ impl Signer {
             lock.map(|it| it.block).max(open).filter(|it| it.height > sealed).unwrap_or(chain.sealed());
         let seating = lock.filter(|it| it.changes_office());
         let term = Term::new(chain.network(), secret.key(), chain.office().epoch(), basalt);
-        self.with_hot_key(secret, term, |hot_key| {
+        self.with_hot_key(chain, secret, term, |hot_key| {
             let unsigned = Word {
                 device,
                 assurance,
@@ -139,14 +139,24 @@ impl Signer {
     /// Lends `sign` the hot key of `term`, which `device` certifies first if it is new.
     pub(crate) fn with_hot_key<T>(
         &self,
+        chain: &Chain,
         device: &SecretKey,
         term: Term,
         sign: impl FnOnce(&HotKey) -> T,
     ) -> T {
         let shared = &mut *self.lock();
         let start = shared.state.start;
-        shared.hot_key.take_if(|it| it.term != term || it.certificate.start != start);
-        let certify = || HotKey::new(device, term, start, shared.state.entropy);
+        shared.hot_key.take_if(|it| !it.covers(term) || it.certificate.start != start);
+        let certify = || {
+            let is_hourly = chain.rules_of_set(chain.office().epoch()).renews_hot_keys_hourly();
+            HotKey::new(
+                device,
+                term,
+                if is_hourly { Span::Hour } else { Span::Day },
+                start,
+                shared.state.entropy,
+            )
+        };
         sign(shared.hot_key.get_or_insert_with(|| self.meter.operate(Purpose::Certificate, certify)))
     }
 

@@ -44,7 +44,7 @@ impl Signer {
     pub fn swear(&self, chain: &Chain, challenge: Digest) -> Sworn {
         let mut sworn = Sworn { challenge, testimony: self.testify(chain), proof: None };
         if let Some((_, secret)) = self.keys.device(chain.federation()).filter(|_| sworn.testimony.is_warm) {
-            self.with_hot_key(secret, sworn.term(chain.network(), secret.key()), |hot_key| {
+            self.with_hot_key(chain, secret, sworn.term(chain.network(), secret.key()), |hot_key| {
                 sworn.sign(hot_key)
             });
         }

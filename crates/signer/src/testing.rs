@@ -5,7 +5,7 @@ use primitives::{BasaltHeight, Digest, Epoch, GenesisHash, Millis, SecretKey};
 use store::{MemoryStore, SharedStore, Store, StoreError};
 use vault::musig::AggregateNonce;
 
-use crate::hot_key::{HotKey, Term};
+use crate::hot_key::{HotKey, Span, Term};
 use crate::keys::Keys;
 use crate::nonces::{PartialSignatures, SecretNonces};
 use crate::origin::Origin;
@@ -124,7 +124,8 @@ impl Word {
     #[must_use]
     pub fn signed_by(self, device: &SecretKey, network: GenesisHash, challenge: Digest) -> Self {
         let term = Term::new(network, device.key(), self.office, self.basalt);
-        let HotKey { secret, certificate, .. } = HotKey::new(device, term, Default::default(), [0; 32]);
+        let HotKey { secret, certificate, .. } =
+            HotKey::new(device, term, Span::Day, Default::default(), [0; 32]);
         Self { certificate, signature: secret.sign(&self.digest(network, challenge)), ..self }
     }
 }
@@ -133,7 +134,13 @@ impl Sworn {
     /// The same answer as `device` would sign it, true or not.
     #[must_use]
     pub fn signed_by(mut self, device: &SecretKey, network: GenesisHash) -> Self {
-        self.sign(&HotKey::new(device, self.term(network, device.key()), Default::default(), [0; 32]));
+        self.sign(&HotKey::new(
+            device,
+            self.term(network, device.key()),
+            Span::Day,
+            Default::default(),
+            [0; 32],
+        ));
         self
     }
 }
@@ -147,6 +154,11 @@ impl Origin {
         message: &impl borsh::BorshSerialize,
     ) -> Self {
         let term = Term::new(network, device.key(), office, basalt);
-        Self::sign(&HotKey::new(device, term, Default::default(), [0; 32]), office, basalt, message)
+        Self::sign(
+            &HotKey::new(device, term, Span::Day, Default::default(), [0; 32]),
+            office,
+            basalt,
+            message,
+        )
     }
 }

@@ -28,7 +28,7 @@ pub struct Word {
     pub seating: SealNumber,
     /// How far it has read Basalt.
     pub basalt: BasaltHeight,
-    /// The device's hot key, certified for this `office` and for the day of this `basalt`.
+    /// The device's hot key, certified for this `office` and for the hour or the day of this `basalt`.
     pub certificate: Certificate,
     /// By that hot key.
     pub signature: Signature,

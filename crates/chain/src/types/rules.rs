@@ -151,6 +151,12 @@ impl Rules {
         self.includes(Self::THIRD)
     }
 
+    /// Whether, while a set that was elected under them is in office, devices certify each hot key for an hour. Release 0.4.0 takes only
+    /// certificates for a day.
+    pub fn renews_hot_keys_hourly(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether a payout may spend on its own fee the users' other fees that it books.
     pub fn spends_sealed_fees(self) -> bool {
         self.includes(Self::FOURTH)

@@ -54,7 +54,11 @@ impl Bench {
     }
 
     pub(crate) fn warm() -> Self {
-        let bench = Self::cold();
+        Self::warm_on(Network::default())
+    }
+
+    pub(crate) fn warm_on(network: Network) -> Self {
+        let bench = Self::on(network);
         bench.signer.vouch_for(SealNumber::ZERO);
         assert!(!bench.step().is_cold);
         bench

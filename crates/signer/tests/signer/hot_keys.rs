@@ -1,6 +1,7 @@
 //! What the key that signs a device's words is good for.
 
-use chain::testing::device;
+use chain::testing::{Network, Setup, device};
+use chain::{CHAIN_VERSION, Genesis};
 use primitives::{BasaltHeight, Epoch, Millis, SealNumber, SecretKey, Signature};
 use signer::{Assurance, Certificate, Purpose, Sworn, Word};
 use store::MemoryStore;
@@ -85,6 +86,36 @@ fn a_hot_key_outlasts_a_reboot_but_not_its_day() {
     assert!(takes(&node, &word(&bench)));
 
     assert_eq!([143, 144].map(|height| takes_from_a_thief(&node, &copied, height)), [true, false]);
+}
+
+/// A device on a new network that has rebooted since its hot key was copied, a node that has heard it since, and the copy.
+fn after_a_theft_and_a_reboot() -> (Bench, Bench, (Word, SecretKey)) {
+    let network = Network::with(Genesis { version: CHAIN_VERSION, ..Setup::default().genesis() });
+    let (mut bench, node) = (Bench::warm_on(network.clone()), Bench::on(network));
+    let copied = (word(&bench), bench.signer.leak_hot_key().unwrap());
+    bench.reboot();
+    bench.signer.confirm_disk().unwrap();
+    assert!(takes(&node, &word(&bench)));
+    (bench, node, copied)
+}
+
+#[test]
+fn under_the_fourth_rules_a_hot_key_is_good_for_an_hour_at_most() {
+    let (mut bench, node, copied) = after_a_theft_and_a_reboot();
+    assert!([6, 143, 144].into_iter().all(|height| !takes_from_a_thief(&node, &copied, height)));
+
+    for height in 0..150 {
+        bench.basalt.height = BasaltHeight(height);
+        assert!(takes(&node, &word(&bench)));
+    }
+    assert_eq!(bench.signer.operations(), [(Purpose::Certificate, 25)].into());
+}
+
+#[test]
+#[should_panic(expected = "the copy still counts")]
+fn a_reboot_revokes_the_earlier_hot_keys() {
+    let (_, node, copied) = after_a_theft_and_a_reboot();
+    assert!(!takes_from_a_thief(&node, &copied, 0), "the copy still counts");
 }
 
 #[test]
