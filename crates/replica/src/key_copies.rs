@@ -3,14 +3,18 @@
 //! Nobody is evicted and no warm device stops, because a thief could then silence a device that is needed. But a witness helps no
 //! such key to become warm. Devices notice the same of a member in office, which then stops vouching.
 //!
+//! A member's key may also leave a machine and come back while the anchor there is still good. That anchor lacks what the key attested
+//! meanwhile, so this counts as a copy too. It shows only if the two machines have different network identities.
+//!
 //! A refused dial shows a second process only if the connection that stood in its way is still alive. A device that has lost its
 //! connection dials too, and is refused until this node has noticed the loss.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use primitives::{Key, Millis};
 use signer::LEASE;
 
+use crate::PeerId;
 use crate::timeouts::{COPY_MEMORY, COPY_SUSPECTED_AFTER, REDIAL_MEMORY};
 
 /// Enough for two processes, and for the earlier runs of one that keeps restarting.
@@ -25,6 +29,8 @@ pub(crate) struct KeyCopies {
     refused_at: BTreeMap<Key, Millis>,
     /// When each key was last known to run twice.
     noticed_at: BTreeMap<Key, Millis>,
+    /// The last runs that have held each member's key, and their peers. The newest comes first.
+    holders: BTreeMap<Key, VecDeque<(u64, PeerId)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +60,20 @@ impl KeyCopies {
             self.note(device, Process::Refused, dials, now);
         }
         self.note(device, Process::Run(run), Heard::at(now), now);
+    }
+
+    /// Notes which `peer` holds the key of a `member`, and whether the key has come back there from another.
+    pub(crate) fn note_holder(&mut self, member: Key, peer: PeerId, run: u64, now: Millis) {
+        let holders = self.holders.entry(member).or_default();
+        if let Some((_, holder)) = holders.iter_mut().find(|(known, _)| *known == run) {
+            return *holder = peer;
+        }
+        if holders.iter().position(|&(_, holder)| holder == peer).is_some_and(|place| place > 0) {
+            self.noticed_at.insert(member, now);
+        }
+        holders.retain(|&(_, holder)| holder != peer);
+        holders.push_front((run, peer));
+        holders.truncate(RUNS_PER_KEY);
     }
 
     /// Notes a dial that was refused because `device` is connected.

@@ -242,6 +242,7 @@ impl Replica {
         let mut has_a_copy = false;
         for member in self.cx.chain.office().signers.members().iter().filter(|it| holder.holds(&it.key)) {
             self.key_copies.note_status(member.key, run, now.steady);
+            self.key_copies.note_holder(member.key, peer, run, now.steady);
             has_a_copy |= self.key_copies.ran_twice(member.key, now.steady);
         }
         // A device would take the word for one about its own key.

@@ -501,3 +501,43 @@ fn nobody_vouches_once_a_deadline_has_come() {
 fn power_cuts_among_all_the_other_faults_break_no_promise() {
     [0, 1, 2, 3, 4, 5, 2_000_289].into_par_iter().for_each(|seed| _ = sim::cut_the_power(seed).unwrap());
 }
+
+/// Whether a member is in doubt after a restart. Its anchor is still good, and lacks what a spare has attested if its key `has_moved`.
+fn is_in_doubt_on_its_return(has_moved: bool, do_devices_restart: bool) -> bool {
+    let cluster = &mut network(FederationSize::FIVE).cluster;
+    let (member, spare) = (cluster.producers().next().unwrap(), cluster.producers().last().unwrap());
+    cluster.crash(member);
+    if has_moved {
+        cluster.crash(spare);
+        cluster.give_key(spare, chain::testing::producer(0));
+        cluster.start(spare);
+        assert!(cluster.keys(spare).contains(&cluster.keys(member)[0]));
+    }
+    cluster.run_for(seconds(10));
+    cluster.crash(spare);
+    if do_devices_restart {
+        cluster.devices().for_each(|host| cluster.crash(host));
+        start(cluster, cluster.devices());
+    }
+    cluster.run_for(seconds(10));
+
+    cluster.start(member);
+    run_until(cluster, |it| it.is_ready(member));
+    cluster.run_for(seconds(1));
+    let is_in_doubt = |it: &Cluster| it.replica(member).unwrap().signers().is_in_doubt();
+    let at_first = is_in_doubt(cluster);
+    run_until(cluster, |it| !is_in_doubt(it));
+    at_first
+}
+
+#[test]
+fn a_member_whose_key_comes_back_from_another_machine_is_in_doubt_and_one_that_restarts_is_not() {
+    assert_eq!([true, false].map(|has_moved| is_in_doubt_on_its_return(has_moved, false)), [true, false]);
+}
+
+/// Devices remember who has held a key only while they run.
+#[test]
+#[should_panic(expected = "it vouches from old tips")]
+fn so_is_one_that_comes_back_while_the_devices_restart() {
+    assert!(is_in_doubt_on_its_return(true, true), "it vouches from old tips");
+}
