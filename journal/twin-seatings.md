@@ -30,4 +30,7 @@ So a snapshot still holds one thing that blocks alone do not fix. The first comm
 
 A node of 0.4.0 neither takes a twin nor answers that question, so mending needs one upgraded peer with the right seating.
 
-A hidden seating of a set that the network has since gone round can return after a later snapshot was signed. All nodes then add that office, and agree on later snapshots. But a fresh audit would find it missing from the earlier one. That takes an outage of the devices over two elections and a seal that stays hidden for a third. We found it by reading, and have not shown it.
+Two seatings that came late made the audit fail an honest vault, and [are fixed](bugs/late-seatings-fail-the-audit.md).
+
+A device that holds a hidden seating and the seal after it refuses the later twin. If it is needed for a quorum, seals wait until another device starts or its store is wiped. `a_device_that_holds_a_lost_seating_and_the_seal_after_it_completes_a_bare_quorum` is expected to fail.
+It could take any twin with a higher number and no lower block, if no device has been replaced, since a twin carries the weight of the set in office too. That changes what makes a block final, and we had no time to model it.

@@ -17,6 +17,8 @@ const MADE: Table<Height, Made> = Table::state("audit/snapshots");
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Made {
     commitment: Commitment,
+    /// What its signers would have made before they knew of a seating that the network has gone round. Those are as true.
+    earlier: Vec<Commitment>,
     /// A snapshot lists the sets that have taken office. Only a seal at its block or above shows that the node has withheld none.
     is_sealed: bool,
 }
@@ -41,8 +43,12 @@ impl Commitments {
         while let Some(cut) = chain.take_cut() {
             let height = cut.header().height;
             let is_sealed = chain.last_seal().is_some_and(|seal| seal.block().height >= height);
-            match basalt.snapshot_at(&cut) {
-                Ok(commitment) => MADE.put(chain.store(), &height, &Made { commitment, is_sealed }),
+            let made = basalt.snapshot_at(&cut).and_then(|commitment| {
+                let earlier = cut.without_late_seatings().map(|it| basalt.snapshot_at(&it));
+                Ok(Made { commitment, earlier: earlier.collect::<Result<_, _>>()?, is_sealed })
+            });
+            match made {
+                Ok(made) => MADE.put(chain.store(), &height, &made),
                 Err(error) => chain.store().fail(StoreError::Unreadable(error.to_string())),
             }
         }
@@ -59,7 +65,7 @@ impl Commitments {
         let Some(made) = made.filter(|it| it.commitment.basalt_block == signed.basalt_block) else {
             return self.unjudged.push(signed.block);
         };
-        if made.commitment != signed {
+        if made.commitment != signed && !made.earlier.contains(&signed) {
             self.wrong = self.wrong.filter(|it| it.1).or(Some((signed.block, made.is_sealed)));
         } else if self.newest < Some(signed.block) {
             (self.newest, self.confirmed) = (Some(signed.block), self.confirmed + 1);

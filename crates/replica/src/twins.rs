@@ -41,6 +41,11 @@ impl Twins {
         self.compare(&cx.chain);
         if tip >= self.ask_at && (self.mismatch.is_some() || are_signers_split(&cx.chain)) {
             self.ask_at = tip.plus(ASK_EVERY_BLOCKS);
+            // Every peer may have given the signed one up too.
+            let newest = cx.chain.offices().iter().rev().take(MAX_SEATINGS);
+            for lost in Vec::from_iter(newest.filter_map(|it| cx.chain.lost_twin(it.epoch()))) {
+                self.try_twin(&mut cx.chain, &lost);
+            }
             let newest = cx.chain.offices().iter().skip(1).rev().take(MAX_SEATINGS);
             let own = newest.map(|it| (it.epoch(), it.seating_digest())).collect();
             cx.outbox.send(cx.peers.keys().copied(), &Direct::Seatings(own));
@@ -73,19 +78,21 @@ impl Twins {
         }
     }
 
-    /// Takes a twin, alone or with the others that were shown, if that makes this node's snapshot the signed one.
     pub(crate) fn hear(&mut self, cx: &mut Context, from: PeerId, seal: &Seal, now: Now) {
-        let is_twin = |_: &Comparison| cx.chain.twin_office(&seal.statement).is_some();
-        let Some(comparison) = self.mismatch.filter(is_twin) else { return };
-        cx.peers.charge(from, seal.signatures(), now);
-        if !cx.chain.is_old_twin(seal) {
-            return;
+        if self.mismatch.is_some() && cx.chain.twin_office(&seal.statement).is_some() {
+            cx.peers.charge(from, seal.signatures(), now);
+            self.try_twin(&mut cx.chain, seal);
         }
+    }
+
+    /// Takes a twin, alone or with the others that were shown, if that makes this node's snapshot the signed one.
+    fn try_twin(&mut self, chain: &mut Chain, seal: &Seal) {
+        let Some(comparison) = self.mismatch.filter(|_| chain.is_old_twin(seal)) else { return };
         self.shown.insert(seal.statement.office, seal.clone());
         let choices = [vec![seal], self.shown.values().collect()];
-        if let Some(twins) = choices.into_iter().find(|twins| comparison.matches_with(&cx.chain, twins)) {
+        if let Some(twins) = choices.into_iter().find(|twins| comparison.matches_with(chain, twins)) {
             tracing::info!("this node had a twin of a seating in the signed snapshot, and now has that one");
-            twins.into_iter().for_each(|twin| cx.chain.swap_seating(twin.clone()));
+            twins.into_iter().for_each(|twin| chain.swap_seating(twin.clone()));
             self.mismatch = None;
         }
     }

@@ -8,6 +8,7 @@ use primitives::{Digest, Epoch, Height};
 use super::Chain;
 use super::fork_choice::Update;
 use crate::rules::seal::check_commit;
+use crate::state::SealLog;
 use crate::state::tables::COMMITMENTS;
 use crate::types::{Never, Office, Seal, SealError, Statement};
 
@@ -66,6 +67,11 @@ impl Chain {
         if let Some(office) = self.twin_office(&seal.statement).filter(|_| self.is_old_twin(&seal)) {
             self.seals.reseat(&*self.store, office, seal);
         }
+    }
+
+    /// The seating of that set which this node had before its present one. A snapshot that names it may have been on its way into a block.
+    pub fn lost_twin(&self, epoch: Epoch) -> Option<Seal> {
+        SealLog::lost_twin(&*self.store, epoch)
     }
 
     fn is_below_the_last_seal(&self, statement: &Statement) -> bool {

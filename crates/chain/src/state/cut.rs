@@ -17,6 +17,7 @@ use super::tables::{BEST, BLOCKS, COMMITMENTS, FIRST_EXTENDED, WATCHES, WATCHES_
 use crate::types::{Credit, Genesis, Header, MAX_EPOCHS_AHEAD, Office, Params, Turnout, Watch};
 
 /// The chain as it stood when the last block of an election was sealed. Any thread can read it, and later seals do not change it.
+#[derive(Clone)]
 pub struct Cut {
     genesis: Arc<Genesis>,
     /// Its indexes reach above `header`.
@@ -24,7 +25,12 @@ pub struct Cut {
     header: Header,
     state: State,
     offices: Vec<Office>,
+    /// The newest of those that the set in office does not descend from.
+    gone_round: Vec<Epoch>,
 }
+
+/// Only the newest so many seatings that were gone round may be missing from a snapshot. Each doubles the work of checking it.
+const MOST_LATE_SEATINGS: usize = 3;
 
 /// The name of the one part that follows from seals, and not from blocks.
 pub const OFFICES_PART: &str = "offices";
@@ -44,12 +50,38 @@ fn lacks(what: &str) -> SnapshotError {
 impl Cut {
     /// `store` is a snapshot whose sealed state is `state`, after the block of `header`.
     pub(crate) fn new(genesis: Arc<Genesis>, store: SharedStore, header: Header, state: &State) -> Self {
-        Self { genesis, header, state: state.frozen_in(&store), offices: Vec::new(), store }
+        Self {
+            genesis,
+            header,
+            state: state.frozen_in(&store),
+            offices: Vec::new(),
+            gone_round: Vec::new(),
+            store,
+        }
     }
 
     /// A seating below its block may come after the cut was made.
-    pub(crate) fn with_offices(self, offices: &[Office]) -> Self {
-        Self { offices: offices_in_snapshot(offices, self.header.height).cloned().collect(), ..self }
+    pub(crate) fn with_offices(self, all: &[Office]) -> Self {
+        let offices = Vec::from_iter(offices_in_snapshot(all, self.header.height).cloned());
+        let (mut gone_round, mut line) = (Vec::new(), all.last().map(Office::epoch));
+        for office in all.iter().rev() {
+            if Some(office.epoch()) == line {
+                line = office.succeeds;
+            } else if office.block.height < self.header.height && gone_round.len() < MOST_LATE_SEATINGS {
+                gone_round.push(office.epoch());
+            }
+        }
+        Self { offices, gone_round, ..self }
+    }
+
+    /// The cuts of nodes that lacked some of the seatings that the network has gone round. Those can come to light at any time.
+    pub fn without_late_seatings(&self) -> impl Iterator<Item = Self> {
+        (1..1_usize << self.gone_round.len()).map(|lacked| {
+            let place = |office: &Office| self.gone_round.iter().position(|&it| it == office.epoch());
+            let kept =
+                self.offices.iter().filter(|it| place(it).is_none_or(|place| lacked >> place & 1 == 0));
+            Self { offices: kept.cloned().collect(), ..self.clone() }
+        })
     }
 
     /// The network's founding file.

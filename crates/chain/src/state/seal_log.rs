@@ -17,6 +17,8 @@ pub(crate) type SealKey = (Epoch, SealNumber);
 const SEALS: Table<SealKey, Seal> = Table::history("chain/seals");
 const SEAL_AT_HEIGHT: Table<Height, SealKey> = Table::index("chain/seal-at-height");
 pub(super) const OFFICES: Table<Epoch, Office> = Table::state("chain/offices");
+/// The last seating of each set that a twin has replaced.
+const LOST_TWINS: Table<Epoch, Seal> = Table::state("chain/lost-twins");
 const CONFLICT: Table<(), Conflict> = Table::state("chain/conflict");
 
 /// The part of the log that is in memory. Older seals are read from the store.
@@ -112,6 +114,9 @@ impl SealLog {
     /// Puts `office`, with its valid `seal`, in place of the one that a twin has seated.
     pub(crate) fn reseat(&mut self, store: &dyn Store, office: Office, seal: Seal) {
         let epoch = office.epoch();
+        if let Some(lost) = self.office_of(epoch).and_then(|own| Self::get(store, (epoch, own.seal))) {
+            LOST_TWINS.put(store, &epoch, &lost);
+        }
         OFFICES.put(store, &epoch, &office);
         let own = Arc::make_mut(&mut self.offices).iter_mut().find(|it| it.epoch() == epoch);
         // A peer that replays the blocks must not be given the twin that has lost.
@@ -125,6 +130,10 @@ impl SealLog {
         } else {
             Self::put_old(store, &seal);
         }
+    }
+
+    pub(crate) fn lost_twin(store: &dyn Store, epoch: Epoch) -> Option<Seal> {
+        LOST_TWINS.get(store, &epoch)
     }
 
     /// Records the valid seating of an office that it has already.

@@ -1,7 +1,7 @@
 //! Honest devices seat one set twice, because the first recovery seal is lost in a power cut.
 
-use chain::testing::device;
-use chain::{Office, Seal, Statement, precommit_digest};
+use chain::testing::{Kept, Network, device};
+use chain::{Chain, Hashrate, Office, Seal, Statement, precommit_digest};
 use custody::snapshots;
 use primitives::{Epoch, Height};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
@@ -10,7 +10,8 @@ use store::Table;
 use crate::lost_disks::{expect_another_seal, hosts};
 use crate::power_cuts::{await_end_of_doubt, cut_the_power, start};
 use crate::snapshots::{assert_all_made, await_next_snapshot, await_snapshot, work_until};
-use crate::{chain, run_until};
+use crate::stranded::first_seating;
+use crate::{chain, run_until, seconds};
 
 const SPARE: HostId = HostId(4);
 
@@ -27,9 +28,8 @@ fn office(cluster: &Cluster, host: HostId) -> &Office {
     chain(cluster, host).office()
 }
 
-#[test]
-fn a_device_that_alone_holds_the_first_takes_the_second_completes_a_bare_quorum_and_makes_the_same_snapshots()
-{
+/// A device that is needed for a quorum returns with a seating that the others have lost and made again, and perhaps with the next seal.
+fn return_with_a_hidden_seating(has_the_next_seal: bool) {
     let mut trial = network();
     let (cluster, quorum) = (&mut trial.cluster, hosts(0..4));
     let watcher = cluster.followers().next().unwrap();
@@ -52,7 +52,9 @@ fn a_device_that_alone_holds_the_first_takes_the_second_completes_a_bare_quorum_
         .iter()
         .filter(|(host, _)| *host != holder)
         .for_each(|(host, disk)| cluster.swap_disk(*host, disk));
-    run_until(cluster, |it| chain(it, watcher).deep().height > hidden.block.height);
+    run_until(cluster, |it| {
+        chain(it, watcher).deep().height > hidden.block.height.plus(3 * u64::from(has_the_next_seal))
+    });
 
     start(cluster, others.iter().copied().chain([SPARE]));
     run_until(cluster, |it| others.iter().all(|&host| has_seated(it, host)));
@@ -61,6 +63,18 @@ fn a_device_that_alone_holds_the_first_takes_the_second_completes_a_bare_quorum_
     assert!(twin.epoch() == hidden.epoch() && twin.seal > hidden.seal);
 
     cluster.start(holder);
+    if has_the_next_seal {
+        let net = Network::with((**cluster.genesis()).clone());
+        let block = chain(cluster, watcher).id_at(hidden.block.height.next()).unwrap();
+        let statement = net.statement(chain(cluster, holder), block);
+        let seal = net.commit(statement.clone(), net.attest(&statement, 0..3));
+        cluster.call(holder, |replica, _| replica.add_seal(seal).unwrap());
+        cluster.run_for(seconds(60));
+        assert!(
+            chain(cluster, holder).last_seal_number() > twin.seal,
+            "the device refuses the second seating"
+        );
+    }
     expect_another_seal(cluster, &quorum);
     cluster.start(SPARE);
     let signed = await_next_snapshot(&mut trial);
@@ -68,7 +82,30 @@ fn a_device_that_alone_holds_the_first_takes_the_second_completes_a_bare_quorum_
     trial.finish().unwrap();
 }
 
-/// Gives the hosts another seating of the set of `epoch`, as release 0.4.0 would have kept it. Its Basalt height is `step` away.
+#[test]
+fn a_device_that_alone_holds_the_first_takes_the_second_completes_a_bare_quorum_and_makes_the_same_snapshots()
+{
+    return_with_a_hidden_seating(false);
+}
+
+/// A twin takes the place of the last seal only if that is the other twin.
+#[test]
+#[should_panic(expected = "the device refuses the second seating")]
+fn a_device_that_holds_a_lost_seating_and_the_seal_after_it_completes_a_bare_quorum() {
+    return_with_a_hidden_seating(true);
+}
+
+/// Another seating of the set of `epoch`, whose Basalt height is `step` away.
+fn twin_of(chain: &Chain, epoch: Epoch, step: i32) -> Seal {
+    let seal = chain.seal_of(epoch, chain.office_of(epoch).unwrap().seal).unwrap();
+    let basalt_height = primitives::BasaltHeight(seal.statement.basalt_height.0.strict_add_signed(step));
+    let statement = Statement { basalt_height, ..seal.statement };
+    let digest = precommit_digest(chain.network(), statement.number, seal.round, statement.id());
+    let commit = (0..4).map(|seat| (seat, device(seat.into()).sign(&digest))).collect();
+    Seal { statement, commit, ..seal }
+}
+
+/// Gives the hosts such a twin, as release 0.4.0 would have kept it.
 fn give_a_twin(cluster: &mut Cluster, hosts: &[HostId], epoch: Epoch, step: i32) {
     const OFFICES: Table<Epoch, Office> = Table::state("chain/offices");
     const SEALS: Table<(Epoch, primitives::SealNumber), Seal> = Table::history("chain/seals");
@@ -76,13 +113,13 @@ fn give_a_twin(cluster: &mut Cluster, hosts: &[HostId], epoch: Epoch, step: i32)
         cluster.call(host, |replica, _| {
             let chain = replica.chain();
             let own = chain.office_of(epoch).unwrap().clone();
-            let seal = chain.seal_of(epoch, own.seal).unwrap();
-            let basalt_height = primitives::BasaltHeight(own.basalt_height.0.strict_add_signed(step));
-            let statement = Statement { basalt_height, ..seal.statement };
-            let digest = precommit_digest(chain.network(), own.seal, seal.round, statement.id());
-            let commit = (0..4).map(|seat| (seat, device(seat.into()).sign(&digest))).collect();
-            SEALS.put(chain.store(), &(epoch, own.seal), &Seal { statement, commit, ..seal });
-            OFFICES.put(chain.store(), &epoch, &Office { basalt_height, ..own });
+            let twin = twin_of(chain, epoch, step);
+            SEALS.put(chain.store(), &(epoch, own.seal), &twin);
+            OFFICES.put(
+                chain.store(),
+                &epoch,
+                &Office { basalt_height: twin.statement.basalt_height, ..own },
+            );
             replica.sync().unwrap();
         });
         cluster.crash(host);
@@ -124,4 +161,60 @@ fn signers_that_are_split_too_evenly_to_sign_a_snapshot_agree_on_the_later_twin(
     assert_all_made(&trial.cluster, &signed);
     let agreed = chain(&trial.cluster, SPARE).office_of(seated.epoch()).unwrap();
     assert_eq!(agreed.basalt_height, seated.basalt_height.plus(1));
+}
+
+/// No peer has the signed one any more, since all have taken the later.
+#[test]
+fn a_later_twin_that_reaches_every_node_just_before_a_snapshot_is_committed_gives_way_again() {
+    let mut trial = network();
+    let made = |it: &Cluster, host| *snapshots::kept(chain(it, host).store()).last().unwrap();
+    let cluster = &mut trial.cluster;
+    let closing = cluster.genesis().params.closing_height(office(cluster, SPARE).epoch().next().next());
+    run_until(cluster, |it| chain(it, SPARE).deep().height >= closing);
+    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
+    run_until(cluster, |it| it.hosts().all(|host| made(it, host).block.height == closing));
+    cluster.run_for(seconds(1));
+    let seated =
+        chain(cluster, SPARE).offices().iter().rfind(|it| it.block.height < closing).unwrap().clone();
+    let twin = twin_of(chain(cluster, SPARE), seated.epoch(), 1);
+    for host in cluster.hosts() {
+        cluster.call(host, |replica, _| {
+            replica.add_seal(twin.clone()).unwrap();
+            replica.sync().unwrap();
+        });
+        cluster.crash(host);
+    }
+    start(cluster, cluster.hosts());
+    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::from_share(0.3)), None));
+
+    let signed = await_snapshot(&mut trial, closing.minus(1));
+    assert_eq!(signed, made(&trial.cluster, SPARE));
+    await_next_snapshot(&mut trial);
+
+    assert_eq!(trial.cluster.audit_at(SPARE, 0).unwrap().err(), None);
+    assert!(
+        trial.cluster.hosts().all(|it| chain(&trial.cluster, it).office_of(seated.epoch()) == Some(&seated))
+    );
+}
+
+#[test]
+fn an_audit_passes_a_snapshot_from_before_a_seating_that_the_network_had_gone_round_came_to_light() {
+    let topology =
+        Topology { epoch_blocks: 60, committee_size: 4, signs_blocks: true, ..Topology::default() };
+    let mut trial = Trial::new(topology, 0);
+    trial.takes_deposits = false;
+    let cluster = &mut trial.cluster;
+    let (devices, producer) = (Vec::from_iter(cluster.devices()), cluster.producers().next().unwrap());
+    cluster.cut_off(&devices, true);
+    run_until(cluster, |it| chain(it, producer).tip().height >= Height(135));
+    cluster.heal();
+    await_snapshot(&mut trial, Height(135));
+    assert_eq!(chain(&trial.cluster, producer).office_of(Epoch(1)), None);
+
+    let hidden = first_seating(chain(&trial.cluster, producer), 60);
+    trial.cluster.call(producer, |replica, _| replica.add_seal(hidden).unwrap());
+    await_next_snapshot(&mut trial);
+
+    let snapshots = trial.cluster.audit_at(producer, 0).unwrap().map(|report| report.snapshots);
+    assert!(snapshots.as_ref().is_ok_and(|&confirmed| confirmed >= 2), "{snapshots:?}");
 }
