@@ -62,9 +62,7 @@ The wallet and the API:
 Signers and nodes:
 
 - `basalt.signed_blocks` checks no signature on blocks that the older release has already stored, and the check of a burial in stale blocks ignores its starting height.
-- A hidden later twin of a seating that returns just before a snapshot is committed could make the audit fail an honest vault. A device that holds a hidden seating and a seal after it is not covered either.
-- A hidden seating of a set that the network went round would fail a fresh audit, if it returned after a later snapshot was signed.
-- A forced override at the moment when a missing device returns may offer nothing.
-- A pause that 0.4.0 had ended by its date can return at an upgrade.
+- Since followed: two late seatings [failed the audit](../bugs/late-seatings-fail-the-audit.md), and [a forced override](../bugs/forced-as-a-device-returns.md) at the moment when a missing device returned offered nothing. Those are fixed. A device that holds a hidden seating and a seal after it [is still stuck](../twin-seatings.md#what-is-left).
+- Since followed: a pause that 0.4.0 had ended by its date [can return at an upgrade](../bugs/pause-ends-at-a-restart.md#cost).
 - A device that prunes never leaves a longer signed branch, where 0.4.0 did.
 - A signer that has pruned since its start fetches nothing for its stranded node until it restarts.

@@ -31,5 +31,5 @@ pub use flattery::{
     as_coordinator, claim_final, flatter, hide_lock, may_bring_a_seal, show_settlement, spoil_lock,
 };
 pub use lies::Lie;
-pub use perjury::{is_about_vouching, is_recovery_vote, vouch_blindly};
+pub use perjury::{is_about_sealing, is_about_vouching, is_recovery_vote, vouch_blindly};
 pub use posing::pose_as;

@@ -17,6 +17,11 @@ pub fn is_recovery_vote(message: &[u8]) -> bool {
     matches!(Direct::decode(message), Ok(Direct::RecoveryVote { .. }))
 }
 
+/// Whether `message` belongs to a usual seal.
+pub fn is_about_sealing(message: &[u8]) -> bool {
+    matches!(Direct::decode(message), Ok(Direct::Sealing(_)))
+}
+
 /// Whether `message` is one of those about vouches and floors, which release 0.3.0 skips.
 pub fn is_about_vouching(message: &[u8]) -> bool {
     matches!(

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::hindrance::Hindrance;
 use crate::peers::Peer;
 use crate::timeouts::{
-    LAGGARDS_EXPECTED_FOR, SEALS_STOPPED_AFTER, VOTERS_AWAITED_FOR, WITNESSES_AWAITED_FOR,
+    LAGGARDS_EXPECTED_FOR, NEWCOMER_FOR, SEALS_STOPPED_AFTER, VOTERS_AWAITED_FOR, WITNESSES_AWAITED_FOR,
 };
 
 /// A device's offers of this many blocks count, since blocks can come faster than offers.
@@ -30,6 +30,8 @@ pub(crate) struct Muster {
     /// Since when a quorum has answered while seals have stopped.
     needed_since: Option<Millis>,
     attempt: Option<Attempt>,
+    /// The other devices that run, by seat, and since when they have.
+    running: BTreeMap<u8, Millis>,
 }
 
 struct Offer {
@@ -41,7 +43,8 @@ struct Offer {
 /// A recovery in which this device has taken a floor.
 struct Attempt {
     floor: BlockId,
-    /// The other devices that ran when it last had that floor.
+    began_at: Millis,
+    /// The other devices that ran when it last had that floor, apart from those that had only just joined.
     among: BTreeSet<u8>,
     /// Whether its operator has dropped the floor.
     is_given_up: bool,
@@ -95,10 +98,16 @@ impl Muster {
             offers.retain(|it| now < it.last_at + ANSWER_MAX_AGE);
             !offers.is_empty()
         });
+        let since = |&seat| (seat, self.running.get(&seat).copied().unwrap_or(now));
+        self.running = roll.answers.keys().chain(&roll.at_work).map(since).collect();
         self.attempt = match floor {
             Some(floor) => {
-                let among = roll.answers.keys().chain(&roll.at_work).copied().collect();
-                Some(Attempt { floor, among, is_given_up: false })
+                let began_at =
+                    self.attempt.as_ref().filter(|it| !it.is_given_up).map_or(now, |it| it.began_at);
+                let has_been_tried = |since: Millis| since <= began_at || now.since(since) >= NEWCOMER_FOR;
+                let tried = self.running.iter().filter(|(_, since)| has_been_tried(**since));
+                let among = tried.map(|(&seat, _)| seat).collect();
+                Some(Attempt { floor, began_at, among, is_given_up: false })
             }
             None => self
                 .attempt

@@ -1,6 +1,6 @@
 //! A recovery seal that cannot be finished must not begin, and one that has begun must leave a way on.
 
-use primitives::Sats;
+use primitives::{Millis, Sats};
 use replica::Order;
 use signer::Remedy;
 use sim::{Cluster, FederationSize, HostId, Topology};
@@ -116,6 +116,26 @@ fn devices_whose_floors_were_dropped_by_force_seal_again_with_whichever_device_r
     }
 }
 
+/// It has answered by then, but the recovery seal has had no time to come.
+#[test]
+fn so_do_those_that_were_forced_just_as_it_returned() {
+    for (returning, delay, gap) in [(3, 500, 0), (3, 0, 300), (4, 500, 300)] {
+        let cluster = &mut network(FederationSize::FIVE).cluster;
+        cut_the_power(cluster);
+        strand_three_floors(cluster);
+        cluster.start(HostId(returning));
+        cluster.run_for(Millis(delay));
+
+        for host in hosts(0..3) {
+            let order = Order { is_forced: true, ..Order::naming(chain(cluster, host).sealed()) };
+            give(cluster, host, order).unwrap();
+            cluster.run_for(Millis(gap));
+        }
+
+        expect_another_seal(cluster, &hosts([0, 1, 2, returning]));
+    }
+}
+
 #[test]
 fn cold_devices_that_are_vouched_for_do_not_excuse_an_override_that_names_too_low_a_block() {
     let cluster = &mut network(FederationSize::FIVE).cluster;
@@ -129,4 +149,31 @@ fn cold_devices_that_are_vouched_for_do_not_excuse_an_override_that_names_too_lo
     let refusal = give(cluster, FIRST, Order::naming(low));
 
     assert_eq!(refusal, Err(replica::Contradiction::Final(chain(cluster, FIRST).sealed())));
+}
+
+/// One device of five is dead, so every seal needs the hostile one. The other three are enough for a roll call.
+fn answers_beside_a_device_that_withholds_its_votes(span: Millis) -> bool {
+    let cluster = &mut network(FederationSize::FIVE).cluster;
+    cluster.producers().for_each(|host| cluster.pause(host));
+    cluster.run_for(seconds(1));
+    cluster.reboot(HostId(4));
+    cluster.withhold_all_votes(HostId(3));
+    cluster.producers().for_each(|host| cluster.resume(host));
+    cluster.run_for(span);
+    answers(cluster, cluster.followers().next().unwrap())
+}
+
+#[test]
+fn nodes_answer_for_half_a_minute_beside_a_needed_device_that_withholds_its_votes() {
+    assert!(answers_beside_a_device_that_withholds_its_votes(seconds(30)));
+}
+
+/// It offers a block, so the others take floors, which silence them.
+#[test]
+#[should_panic(expected = "one device has silenced the nodes")]
+fn a_needed_device_that_withholds_its_votes_cannot_silence_the_nodes() {
+    assert!(
+        answers_beside_a_device_that_withholds_its_votes(seconds(60)),
+        "one device has silenced the nodes"
+    );
 }
