@@ -24,6 +24,8 @@ Only running time counts. The record keeps its format, and the date is read only
 
 A pause lasts longer by the time for which the signer was down, and by up to an hour for each restart. A backup that was taken during a pause brings back the rest of it if the machine has rebooted too. The alarm `signer_paused` shows both, and `larkspur signer resume` ends them.
 
+By reading, an upgrade can bring back the rest of a pause that release 0.4.0 had ended by its date. That release left the record as it was, and went on counting the running time down. Such a record is the very one that the slow clock left, so it must count.
+
 ## Tests
 
 `a_pause_that_was_ordered_while_the_clock_and_the_chain_were_behind_lasts_three_days_through_a_restart` fails without the fix. It replaces two tests that demanded that a date end a pause after a restart, which is the harm itself. It still demands that the pause ends at the 72nd hour.

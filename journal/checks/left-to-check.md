@@ -4,8 +4,6 @@ The README's [known issues](../../README.md#known-issues) are the bugs that a te
 
 ## Suspected from reading
 
-[A hidden seal may share the recovery seal's number](attack-the-vouch.md), with another order of leaders. Nobody has staged it.
-
 These were each seen once, and not traced:
 
 - `upgrade::a_deposit_to_an_address_from_before…` failed at a load of about 550 on 32 cores, and its message was lost. It has passed every run since.
@@ -22,6 +20,7 @@ These leads are settled:
 
 | Lead | Outcome |
 |---|---|
+| [A hidden seal may share the recovery seal's number](attack-the-vouch.md), with another order of leaders. | The model of progress shows that stall, and [a rule ends it](../when-to-take-a-floor.md#when) after 40 s. No story of the simulation stages it. |
 | A higher fee with an earlier last height displaced a named request, and short-lived ones could multiply gossip 25 times. | Both were real, and are [fixed](../references.md#attacked-independently). |
 | One hostile device could make a large deposit pay for a forward by the script. | Three ways are [closed](attacking-the-segments-and-thrift.md#the-costly-forward). It [still can](attacking-old-payouts-and-flowing-sweeps.md#a-second-attack-on-the-repair) after the deadline, and four devices can at other times. |
 | `Trial::finish` had a stale checker, and proofs of conflicting votes were not stored. | Both are fixed, and their tests fail without the fixes. |

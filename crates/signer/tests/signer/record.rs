@@ -35,6 +35,14 @@ fn a_rebooted_device_does_not_vote_nil_where_it_has_voted_for_a_block() {
     assert!(second_prevote_after_a_reboot(true, Choice::Nil(Phase::Prevote)).is_none());
 }
 
+/// It would need a way to end a round that is no vote.
+#[test]
+#[should_panic(expected = "it signed two prevotes in one round")]
+fn a_device_that_has_lost_its_disk_too_does_not_vote_nil_where_it_has_voted_for_a_block() {
+    let second = second_prevote_after_a_reboot(false, Choice::Nil(Phase::Prevote));
+    assert!(second.is_none(), "it signed two prevotes in one round");
+}
+
 /// No seal rests on a nil vote. If such devices kept silent, five reboots at once would stop seals for good.
 #[test]
 fn a_device_that_has_lost_its_disk_too_votes_only_nil_in_a_round_that_it_may_have_forgotten() {

@@ -335,6 +335,13 @@ fn devices_that_are_cut_off_answer_from_the_past_only_if_the_emergency_threshold
     );
 }
 
+/// Only a higher threshold would cure it, and no amendment can bring one.
+#[test]
+#[should_panic(expected = "it answers from a lower Basalt height")]
+fn two_devices_of_four_that_are_cut_off_behind_stalled_servers_do_not_answer_from_the_past() {
+    assert!(!do_two_lagging_devices_answer(FederationSize::FOUR), "it answers from a lower Basalt height");
+}
+
 /// Starts the devices that are down, within reach of all that run, and asks them until each has given an answer.
 fn expect_no_denial_within_reach(cluster: &mut Cluster, saved: Height) {
     let mut returning = Vec::from_iter(cluster.devices().filter(|&host| cluster.replica(host).is_none()));

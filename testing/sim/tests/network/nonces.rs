@@ -1,8 +1,11 @@
 //! The simulation signs with aggregated keys, and would notice a nonce that came up twice.
 
+use std::collections::BTreeSet;
+
 use cosign::coordinator::answers::Response;
 use policy::tx::refusal::Refusal;
 use primitives::{Millis, Sats};
+use signer::NoncesId;
 use sim::{Cluster, HostId, Topology, Trial, Violation};
 
 use crate::{run_until, seconds};
@@ -69,22 +72,28 @@ fn a_signer_whose_clock_jumps_as_after_a_restored_snapshot_uses_no_nonce_from_be
     assert!(old_nonces_are_refused_after(|cluster, host| cluster.skew_clock(host, 2_000)));
 }
 
-/// A second run of one seed stands for a snapshot of every machine's memory. Each then signs another payout.
+/// The nonces that sign a payout of `amount`, if every clock makes this `jump` first. A second run of one seed stands for a snapshot of
+/// every machine's memory.
+fn used_to_pay(amount: u64, jump: i64) -> BTreeSet<NoncesId> {
+    let mut trial = after_a_session();
+    trial.finish().unwrap();
+    let Trial { cluster, users, .. } = &mut trial;
+    let (saved, earlier) = (cluster.saved(), cluster.nonces().used().clone());
+    users.withdraw(cluster, HostId(0), 0, Sats(amount));
+    run_until(cluster, |cluster| cluster.saved() > saved);
+    cluster.hosts().for_each(|host| cluster.skew_clock(host, jump));
+    run_until(cluster, |cluster| cluster.partial_signatures() > earlier.len());
+    cluster.nonces().used() - &earlier
+}
+
 #[test]
 fn a_signer_whose_memory_is_restored_uses_a_nonce_twice_only_if_its_clocks_show_nothing() {
-    let used_to_pay = |amount, jump| {
-        let mut trial = after_a_session();
-        trial.finish().unwrap();
-        let Trial { cluster, users, .. } = &mut trial;
-        let (saved, earlier) = (cluster.saved(), cluster.nonces().used().clone());
-        users.withdraw(cluster, HostId(0), 0, Sats(amount));
-        run_until(cluster, |cluster| cluster.saved() > saved);
-        cluster.hosts().for_each(|host| cluster.skew_clock(host, jump));
-        run_until(cluster, |cluster| cluster.partial_signatures() > earlier.len());
-        cluster.nonces().used() - &earlier
-    };
-    let first = used_to_pay(100_000, 0);
+    assert!(used_to_pay(100_000, 0).is_disjoint(&used_to_pay(200_000, 2_000)));
+}
 
-    assert!(first.is_disjoint(&used_to_pay(200_000, 2_000)));
-    assert!(!first.is_disjoint(&used_to_pay(200_000, 0)));
+/// Its nonces are made before the transaction is known.
+#[test]
+#[should_panic(expected = "a nonce signs two payouts")]
+fn a_signer_that_is_restored_with_its_clocks_uses_no_nonce_twice() {
+    assert!(used_to_pay(100_000, 0).is_disjoint(&used_to_pay(200_000, 0)), "a nonce signs two payouts");
 }
