@@ -37,3 +37,20 @@ A hostile miner can still record such a request in a block of its own with an ol
 A sound rule would count from a Basalt transaction that names the block. Fee settings are amended when payouts have stopped, so that needs a payout for the purpose, and we did not build it.
 
 `nor_can_a_miner_date_a_spenders_request_by_the_time_that_lags` and `nor_does_a_miner_that_records_that_approval_itself` are expected to fail.
+
+## Counting Basalt's blocks, modelled
+
+We came back to the first option, and [modelled it](prototypes/notice_in_a_lag.py) for a miner with 28% of the hashrate. These are the mean hours for which the week of 168 is public, with the worst hundredth in brackets.
+
+| Outage of all miners | Slots, as now | Slots and Basalt's blocks | Basalt's blocks, from the block an epoch later |
+|---|---|---|---|
+| None | 168 | 170 (168) | 192 (180) |
+| 12 hours, Basalt ran | 156 | 158 (156) | 189 (176) |
+| 3 days, Basalt ran | 96 | 98 (96) | 172 (160) |
+| 3 days, Basalt stood still | 96 | 168 (156) | 170 (158) |
+| A week, Basalt ran | 0 | 2 (0) | 86 (74) |
+
+Counting Basalt's blocks helps only where Basalt stood still too. In the likelier case the miner dates its block early on both chains. The last rule bears an outage of three days, since the miner cannot have an epoch of old tickets sooner.
+But it adds a day to every amendment of the fee settings, which is made while payments wait, and it makes a spender's day 48 hours long. It is no cure either, so we built neither.
+
+For a spender, no rule of validity can be one. The miner can show two requests at once, in two blocks whose slots are a day apart. An honest miner that was cut off for that day has made the same bytes, and no node may call those invalid.

@@ -47,3 +47,8 @@ The rule now begins with the block after the election. We accept the reorg that 
 The script now passes, and `a_fork_below_the_tip_cannot_pay_a_set_that_has_just_taken_office` tries each depth.
 
 Two cases stay, each with an expected failure. Version 1 cannot change, and an address can be foreseen before its election has closed.
+
+## What would close the rest
+
+Crediting the payment back needs the books to know its account, and they read only Basalt. A surer cure is to make the address depend on the hash of its election's last block. A withdrawal in or below that block could then not name it, and later ones are parked already.
+That changes the script for every wallet, receipt and audit, so we did not build it. `no_withdrawal_to_foreseen_winners_stands_beside_their_election` is expected to fail.

@@ -22,3 +22,10 @@ We built each of these and ran a few tests on it. None is on main.
 Charging users again is no option either, since a saved withdrawal is paid for its exact amount, and a credit is final.
 
 So the cost falls on the reserve or becomes a delay, and the promises choose the reserve. The daily limit and the dust budget bound the loss, and the margin earns it back.
+
+## Holding the maximum fee
+
+A later review proposed to hold each withdrawal's `max_fee`, and to refund what its payout does not need. But the user chooses that limit, and a saved withdrawal is paid whatever it chose. The default is twice the fee, so in a jump to a hundred times the price it would cover about one hundredth of the loss.
+A limit that the rules force to cover the jump ties up a hundred fees for each withdrawal, and fails at the next larger one. It does nothing for sweeps, which are most of the loss.
+
+No fix keeps all three promises. The fee is bounded when the withdrawal is saved, the withdrawal is paid in the next block, and the market at that block has no bound. Someone else then bears the difference.

@@ -19,3 +19,8 @@ A spender's longer list gets `busy` until a block has recorded the first thousan
 ## Test
 
 `an_account_pays_for_a_flood_that_it_sends_through_its_own_spender` in `chain/tests/chain/spenders.rs`, which is no longer expected to fail.
+
+## What is left
+
+Requests that offer too little do not count against ready ones, so a spender can have 1,000 of each. Counting them would let a held request block another, against promise 144, and dropping them would lose an honest list that waits for a lower fee.
+Any account can have 8,000 held requests for nothing, and a ready one evicts them, so the second thousand buys no more than that. We built neither change. `a_spenders_held_requests_count_against_its_room_too` is expected to fail.

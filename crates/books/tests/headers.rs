@@ -335,6 +335,17 @@ fn a_store_without_headers_needs_an_unpruned_server_once_and_keeps_its_books_unt
     assert!(node.follows(&server));
 }
 
+/// A server that prunes still has every header.
+#[test]
+#[should_panic(expected = "it asks for blocks that the server has pruned")]
+fn a_store_without_headers_gets_them_from_a_pruned_server() {
+    let mut node = Node::at_the_tip_of(&honest(START + 8)).without_headers();
+    let mut server = honest(START + 9);
+    server.pruned_below = START - 288;
+
+    assert!(node.follows(&server), "it asks for blocks that the server has pruned");
+}
+
 #[test]
 fn a_reorg_is_followed_although_every_second_call_fails() {
     let own = honest(START + 8);

@@ -351,13 +351,29 @@ fn a_miner_cannot_keep_the_room_for_undone_requests_full_with_some_that_never_pa
     assert_all_get_recorded(&net, &mut chain, &honest);
 }
 
-#[test]
-fn held_withdrawals_that_each_have_an_account_keep_out_only_one_that_comes_out_of_order() {
+/// The room for withdrawals is full of some that offer too little, each from an account of its own.
+fn full_of_held_withdrawals() -> (Network, Chain) {
     let net = Network::new(&Setup { accounts: MAX_PENDING_WITHDRAWALS + 1, ..Setup::default() });
     let mut chain = net.chain();
     for flooder in 1..=MAX_PENDING_WITHDRAWALS {
         assert!(chain.submit(crate::fees::offering(&net, flooder, 0, Sats(1))).is_ok());
     }
+    (net, chain)
+}
+
+#[test]
+#[should_panic(expected = "requests that pay nothing keep it out")]
+fn held_withdrawals_do_not_keep_out_one_that_has_overtaken_its_predecessor() {
+    let (net, mut chain) = full_of_held_withdrawals();
+
+    let outcome = chain.submit(net.withdrawal(0, 1, Sats(1_000)));
+
+    assert!(outcome.is_ok(), "requests that pay nothing keep it out");
+}
+
+#[test]
+fn held_withdrawals_that_each_have_an_account_keep_out_only_one_that_comes_out_of_order() {
+    let (net, mut chain) = full_of_held_withdrawals();
 
     let in_order = [0, 1].map(|nonce| net.withdrawal(0, nonce, Sats(1_000)));
     assert_eq!(chain.submit(in_order[1].clone()), Err(RequestError::MempoolFull));

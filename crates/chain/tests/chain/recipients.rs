@@ -97,6 +97,22 @@ fn under_the_first_rules_such_a_block_is_parked_too_unless_an_older_release_has_
     assert_eq!((chain.sealed(), chain.tip()), (history.sealed(), history.tip()));
 }
 
+/// If the pools with an older release have most of the hashrate and five devices have upgraded, neither side can make that seal.
+#[test]
+#[should_panic(expected = "the two releases stay apart")]
+fn under_the_first_rules_such_a_block_does_not_split_the_releases_while_nothing_is_sealed() {
+    let (net, older) = (founded(4, 1), unaware());
+    let (mut chain, mut history) = (net.chain(), older.chain());
+    let block = paying(&net, &chain, vault(0));
+    older.feed(&mut history, [&block]);
+    let later = older.grow(&mut history, run(1, 100));
+
+    net.feed(&mut chain, [&block].into_iter().chain(&later));
+    chain.retry(Network::LATE, &net.peg);
+
+    assert!(chain.tip() == history.tip(), "the two releases stay apart");
+}
+
 #[test]
 fn under_any_rules_the_mempool_drops_such_a_withdrawal_and_takes_it_neither_again_nor_from_a_reorg() {
     let net = unaware();
@@ -192,6 +208,23 @@ fn a_fork_below_the_tip_cannot_pay_a_set_that_has_just_taken_office() {
             Ok(Added::Parked)
         );
     }
+}
+
+/// An address that depended on the hash of its election's last block could not be foreseen.
+#[test]
+#[should_panic(expected = "the reserve keeps that withdrawal")]
+fn no_withdrawal_to_foreseen_winners_stands_beside_their_election() {
+    let net = founded(CHAIN_VERSION, 1);
+    let ((_, foreseen), (mut chain, _)) = (with_winners(&net, 1), with_winners(&net, 0));
+    let block = paying(&net, &chain, foreseen.script_pubkey().to_owned());
+    net.feed(&mut chain, [&block]);
+
+    let winners = vault::testing::derived(chain.newest_election(block.id()).unwrap());
+    chain.refuse_derived(&winners);
+    chain.retry(Network::LATE, &net.peg);
+
+    let pays_them = winners.script_pubkey() == foreseen.script_pubkey();
+    assert!(!pays_them || chain.tip() != block.id(), "the reserve keeps that withdrawal");
 }
 
 /// An address does not exist until its election has closed, so its owner must have foreseen the very block that closes it.

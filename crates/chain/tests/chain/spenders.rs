@@ -473,6 +473,22 @@ fn an_account_pays_for_a_flood_that_it_sends_through_its_own_spender() {
 }
 
 #[test]
+#[should_panic(expected = "requests wait for the price of a thousand")]
+fn a_spenders_held_requests_count_against_its_room_too() {
+    let net = network(30);
+    let mut chain = appointed(&net, 100_000_000);
+    let cheap = Action::Withdraw { script: recipient(0), amount: Sats(1_000), max_fee: Sats(1) };
+    for (kind, action) in [("held", cheap), ("ready", withdraw(1_000))] {
+        for number in 0..MAX_PENDING_PER_SPENDER {
+            chain.submit(by(&net, 0, format!("{kind}-{number}"), action.clone())).unwrap();
+        }
+    }
+
+    let waiting = chain.pending_count() as u64;
+    assert!(waiting <= MAX_PENDING_PER_SPENDER, "{waiting} requests wait for the price of a thousand");
+}
+
+#[test]
 fn a_thief_reserves_no_more_of_the_balance_than_its_limit() {
     let net = network(1_000);
     let mut chain = appointed(&net, LIMIT);
