@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use chain::Lookup::Found;
-use chain::{Chain, Office, RequestStatus};
+use chain::{BURIED_DEPTH, Chain, Office, RequestStatus};
 use primitives::{BasaltHeight, BlockId, Digest, Epoch, Key, Millis, RequestId, StatementId};
 use vault::Federation;
 
@@ -223,7 +223,13 @@ impl State {
     /// Eight witnesses include a member of each, and none of them has stated more than this device has read.
     pub(crate) fn is_basalt_mark_void(&self, chain: &Chain, own: Key) -> bool {
         let later = self.witnesses(chain, own).filter(|it| self.doubts_basalt_mark(it.asked_at));
-        later.count() >= meets_every_roll_call(chain.federation())
+        !self.is_basalt_mark_proved(chain) && later.count() >= meets_every_roll_call(chain.federation())
+    }
+
+    /// Whether no server can have made up its mark, and Basalt will soon be back there. The books keep such blocks too.
+    fn is_basalt_mark_proved(&self, chain: &Chain) -> bool {
+        chain.genesis().extensions.basalt_proof().stops_forgers()
+            && self.record.marks.is_some_and(|it| it.basalt < self.basalt.height.plus(BURIED_DEPTH))
     }
 
     pub(crate) fn lower_basalt_mark(&mut self) {

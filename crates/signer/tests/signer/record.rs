@@ -1,6 +1,7 @@
 //! Which copy of the record counts after a start, and what it binds the device to.
 
-use chain::testing::device;
+use chain::testing::{Network, Setup, device};
+use chain::{CHAIN_VERSION, Genesis};
 use primitives::{BasaltHeight, Epoch, GenesisHash, Height, Millis, SealNumber};
 use signer::{
     Act, Assurance, Choice, Medium, Phase, Signer, Storage, Unconfirmable, Vote, Wait, only_pauses,
@@ -136,6 +137,25 @@ fn a_device_lowers_its_basalt_mark_only_once_eight_witnesses_are_below_it() {
     assert_eq!(bench.word(), None);
     bench.hear([8], &bench.witness());
     assert_eq!(bench.word(), Some(Assurance::Full));
+}
+
+/// No server can make up a signed block. One that is further ahead may be of another Basalt with the same key.
+#[test]
+fn where_blocks_are_signed_it_waits_for_a_mark_that_is_under_six_blocks_ahead() {
+    let mut genesis = Genesis { version: CHAIN_VERSION, ..Setup::default().genesis() };
+    genesis.extensions.basalt_block_key = Some(device(20).key());
+    for (mark, word) in [(9, None), (10, Some(Assurance::Full))] {
+        let mut bench = Bench::warm_on(Network::with(genesis.clone()));
+        bench.basalt.height = BasaltHeight(mark);
+        assert_eq!(bench.word(), Some(Assurance::Full));
+        bench.basalt.height = BasaltHeight(4);
+        bench.restart();
+        bench.outwait_old_words();
+
+        bench.hear(1..=14, &bench.witness());
+
+        assert_eq!(bench.word(), word);
+    }
 }
 
 #[test]
