@@ -14,9 +14,9 @@ Every signer builds each payout for itself and compares the txid. If two builds 
 | A new kind of proposal, for signers that say they know it | It is a second scheme of versions beside amendments, with the same hostile choice. |
 | **A version of the rules** | Chosen, for all four. Two needed it anyway, and the other two are then three lines each in place of a second attempt at planning. |
 
-The plan follows the rules at the block that the payout relies on. A node of 0.4.0 halts before the first such block, so it never sees a payout that it would build otherwise. The payout that posts the version is already planned by it, so a network that one of these bugs has stopped can amend its way out.
+The plan follows the rules at the block that the payout relies on. A node of 0.4.0 halts before the first such block, so it never sees a payout that it would build otherwise. The payout that posts the version is already planned by it, so a network that one of these bugs has stopped can amend its way out. (At first [it could not](bugs/stop-blocks-new-rules.md), once an election had passed.)
 
-These four change no format. [The mined count](mined-count.md), [the marks of letter case](marks-of-letter-case.md) and [an amendment that need not wait](bugs/amendment-blocks-another.md#fixed-under-version-4) joined the version later. For the four, the books, the audit and the judges check bounds and rebuild no plan, so the judges learned only that a genesis of version 7 starts under version 4.
+These four change no format. [The mined count](mined-count.md), [the marks of letter case](marks-of-letter-case.md) and [an amendment that need not wait](bugs/amendment-blocks-another.md#fixed-under-version-4) joined the version later. So did [a higher rate for thin elections](thin-elections.md), [a daily limit that is carried over](bugs/amendment-refills-the-limit.md) and [short memos](bugs/short-memo-deposit.md#a-memo-for-several-accounts). For the four, the books, the audit and the judges check bounds and rebuild no plan, so the judges learned only that a genesis of version 7 starts under version 4.
 
 ## What it costs
 

@@ -18,4 +18,4 @@ Parking is no rule of validity: a seal overrules it, in a node and in the audit.
 
 `under_the_first_rules_such_a_block_is_parked_too_unless_an_older_release_has_had_it_sealed` replaces a test which asserted that the block was accepted.
 
-`under_the_first_rules_such_a_block_does_not_split_the_releases_while_nothing_is_sealed` shows the cost, and is expected to fail. A node could give up its objection once that branch is far ahead. We have not built that.
+`under_the_first_rules_such_a_block_does_not_split_the_releases_while_nothing_is_sealed` shows the cost, and is expected to fail. A node could give up its objection once that branch is far ahead. We have not built that, since a majority of the hashrate could then have such a withdrawal saved again.

@@ -25,7 +25,7 @@ Keeping one out of a block takes 500 times what its victim can lose, held in acc
 
 ## What is left
 
-- A payment that waits for a lower fee gives way to a thief's other payment under its reference, and does not come back with the revocation. The guide's rerun pays it.
+- A payment that waits for a lower fee gives way to a thief's other payment under its reference, and does not come back with the revocation. The guide's rerun pays it. This was [fixed later](../bugs/held-payment-stays-lost.md).
 - An account can flood the mempool through a spender of its own and then revoke it, so that thousands of relayed requests cost one appointment. This was not measured.
 - A spender that is run without `--account` pays from its own balance, where no reference is used. That is bounded by what it holds for watches.
 - A node without old blocks answers `pruned` when an old revocation is submitted again, although it knows that the key is revoked. `wallet spenders` reads that state.
