@@ -14,7 +14,7 @@ use super::advances::{REPAID, UNDONE};
 use super::reference_list;
 use super::snapshot::State;
 use super::tables::{BEST, BLOCKS, COMMITMENTS, FIRST_EXTENDED, WATCHES, WATCHES_AND_SIGHTINGS, WITHDRAWALS};
-use crate::types::{Credit, Genesis, Header, MAX_EPOCHS_AHEAD, Office, Params, Turnout, Watch};
+use crate::types::{Credit, Genesis, Header, MAX_EPOCHS_AHEAD, Office, Params, Rules, Turnout, Watch};
 
 /// The chain as it stood when the last block of an election was sealed. Any thread can read it, and later seals do not change it.
 #[derive(Clone)]
@@ -34,6 +34,12 @@ const MOST_LATE_SEATINGS: usize = 3;
 
 /// The name of the one part that follows from seals, and not from blocks.
 pub const OFFICES_PART: &str = "offices";
+
+/// The name of an empty part, which keeps a build that does not know these `rules` from loading a snapshot under them. It would read on
+/// in Basalt by older ones, and an upgrade would not mend its books.
+pub(super) fn part_of_rules(rules: Rules) -> Option<String> {
+    rules.are_named_in_snapshots().then(|| format!("rules-{}", rules.version()))
+}
 
 /// Those of a chain's `offices` that its snapshot at `height` holds. Nodes may yet differ on a seating at the block itself.
 pub fn offices_in_snapshot<'a>(
@@ -109,6 +115,7 @@ impl Cut {
         retired: usize,
     ) -> Result<(), SnapshotError> {
         self.write_state(writer)?;
+        part_of_rules(self.state.rules()).into_iter().for_each(|part| writer.bytes(&part, |_| ()));
         let store = &*self.store;
         writer.rows(OFFICES_PART, &self.offices)?;
         writer.rows("undone-credits", store::rows_from(store, UNDONE.name(), Vec::new()))?;

@@ -8,10 +8,11 @@ use vault::SignerSet;
 
 use super::accounts::{ACCOUNTS, Account};
 use super::advances::{REPAID, UNDONE};
+use super::cut::part_of_rules;
 use super::reference_list;
 use super::seal_log::OFFICES;
 use super::tables::{self, BEST, HEAD, Head, LOADING, RowKey, Rows};
-use crate::types::{Genesis, Header, Office, Turnout, Watch, Withdrawal};
+use crate::types::{Genesis, Header, Office, Rules, Turnout, Watch, Withdrawal};
 
 /// One attempt to load a snapshot. If it is cut short, no chain opens on the store until another attempt has finished.
 pub struct Loader<'a> {
@@ -59,6 +60,7 @@ impl<'a> Loader<'a> {
 
     /// Loads the chain's parts, which must be the last, and makes everything durable.
     pub fn finish(mut self, genesis: &Genesis) -> Result<(), SnapshotError> {
+        self.check_rules()?;
         self.load_state()?;
         self.load_recent_blocks()?;
         let Self { store, reader, commitment: Commitment { block, .. } } = self;
@@ -71,6 +73,12 @@ impl<'a> Loader<'a> {
         HEAD.put(store, &(), &Head { network: genesis.hash(), sealed: block, tip: block, preferred: None });
         LOADING.remove(store, &());
         Ok(store.sync()?)
+    }
+
+    /// The part of rules that this build does not know stays unread, which fails the load.
+    fn check_rules(&mut self) -> Result<(), SnapshotError> {
+        let mut known = (1..=Rules::NEWEST.version()).map(Rules::of_version).filter_map(part_of_rules);
+        known.find(|part| self.reader.has(part)).map_or(Ok(()), |part| self.reader.value(&part))
     }
 
     fn load_state(&mut self) -> Result<(), SnapshotError> {

@@ -188,6 +188,11 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
+    /// Whether a snapshot has a part that names this version.
+    pub(crate) fn are_named_in_snapshots(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether an amendment of the rules can be approved while new fee settings wait.
     pub fn lets_rules_overtake_fees(self) -> bool {
         self.includes(Self::FOURTH)

@@ -125,6 +125,24 @@ fn root(chain: &mut Chain) -> Digest {
 }
 
 #[test]
+fn a_snapshot_under_the_fourth_rules_has_a_part_that_a_build_of_the_third_refuses() {
+    let [third, fourth] = [6, 7].map(|version| {
+        let net = Network::with(Genesis { version, ..Setup::default().genesis() });
+        let (mut chain, mut writer) = (net.chain(), snapshot::Writer::new(None));
+        net.grow(&mut chain, run(0, 22));
+        chain.add_seal(net.seal(&chain, chain.tip())).unwrap();
+        chain
+            .take_cut()
+            .unwrap()
+            .write(&mut writer, primitives::Seq::ZERO, net.genesis.header().id(), 0)
+            .unwrap();
+        Vec::from_iter(writer.finish().unwrap().parts().iter().map(|it| it.name.clone()))
+    });
+
+    assert_eq!(Vec::from_iter(fourth.iter().filter(|it| !third.contains(it))), ["rules-4"]);
+}
+
+#[test]
 fn a_cut_is_made_only_of_a_sealed_block_and_later_seals_leave_it_alone() {
     let [(net, mut early), (_, mut late)] = [closed(), closed()];
     assert!(early.take_cut().is_none());
