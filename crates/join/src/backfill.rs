@@ -24,13 +24,11 @@ pub(crate) struct Backfill {
     floor: Height,
     /// It asks for nothing while a page is being stored.
     pub(crate) is_busy: bool,
-    /// The peers take turns.
-    turn: usize,
 }
 
 impl Backfill {
     pub(crate) fn open(chain: &Chain, store: SharedStore) -> Self {
-        Self { store, wanted: chain.newest_missing_block(), floor: Height::ZERO, is_busy: false, turn: 0 }
+        Self { store, wanted: chain.newest_missing_block(), floor: Height::ZERO, is_busy: false }
     }
 
     pub(crate) fn stop_at(&mut self, floor: Height, chain: &Chain) {
@@ -48,10 +46,8 @@ impl Backfill {
             return;
         };
         sources.inquire(now);
-        let usable = sources.usable(now);
-        if let Some(place) = self.turn.checked_rem(usable.len()) {
-            self.turn = place + 1;
-            sources.ask(usable[place], Question::Blocks(wanted), now);
+        if let Some(peer) = sources.take_turn(now) {
+            sources.ask(peer, Question::Blocks(wanted), now);
         }
     }
 
@@ -66,7 +62,7 @@ impl Backfill {
         let Some(Answer::Blocks(bytes)) = answer else { return sources.fail(asked.peer, now) };
         self.is_busy = true;
         let (chain, store, is_quick) =
-            (chain.snapshot(), self.store.clone(), sources.was_prompt(bytes.len(), now.since(asked.at)));
+            (chain.snapshot(), self.store.clone(), sources.was_prompt(asked, bytes.len(), now));
         sources.actions.push(Action::Work(Job::new(move || {
             let is_good = decode(&bytes)
                 .is_some_and(|(seatings, blocks)| chain.add_old_blocks(&*store, blocks, &seatings));

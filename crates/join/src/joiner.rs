@@ -265,7 +265,7 @@ impl Joiner {
                 let has_more = is_full && self.search.height() > before;
                 let next = if has_more { Next::Steps(self.search.height()) } else { self.search.read_tail() };
                 self.go_on(next, sources, now);
-                sources.was_prompt(bytes, took) || !has_more
+                sources.was_prompt(asked, bytes, now) || !has_more
             }
             // The steps of earlier peers may be enough.
             (Question::Steps(_), _, Stage::Walking(_)) => {

@@ -21,6 +21,7 @@ mod joiner;
 mod keeper;
 pub mod message;
 mod other_copies;
+mod pace;
 mod progress;
 mod proof;
 #[cfg(feature = "testing")]
@@ -102,6 +103,8 @@ pub struct Node<'a> {
     pub is_caught_up: bool,
     /// Whether it is a device or a member.
     pub is_signer: bool,
+    /// The height that a peer says it has sealed, once it has said so.
+    pub sealed_at: &'a dyn Fn(Sender) -> Option<Height>,
     /// The time.
     pub now: Now,
 }
@@ -249,9 +252,9 @@ impl Join {
         let (sources, now) = (&mut self.sources, node.now.steady);
         match (asked.question, &mut self.joiner) {
             (Question::Offer, _) => sources.note_offer(asked.peer, answer.as_ref()),
-            (Question::Prunes, _) => self.other_copies.handle_answer(asked, answer, node.chain, sources, now),
+            (Question::Prunes, _) => self.other_copies.handle_answer(asked, answer, node, sources),
             (Question::Blocks(_), _) if self.backfill.wanted.is_none() => {
-                self.other_copies.handle_answer(asked, answer, node.chain, sources, now)
+                self.other_copies.handle_answer(asked, answer, node, sources)
             }
             (Question::Blocks(_), _) => self.backfill.handle_answer(asked, answer, node.chain, sources, now),
             (_, Some(joiner)) => joiner.handle_answer(asked, answer, sources, now),

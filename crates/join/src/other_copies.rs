@@ -1,8 +1,8 @@
 //! Whether any peer has the old blocks too.
 //!
 //! A wiped node that prunes never fetches them again. So wiping nodes in turn can leave one copy, and its operator must know that before
-//! wiping it. Old blocks are deleted oldest first and fetched newest first, so a peer that sends block 1 has them all, or is replaying them.
-//! It counts only if it does not prune, since it would otherwise delete them within weeks.
+//! wiping it. Old blocks are deleted oldest first and fetched newest first, so a peer that sends block 1 has all that it has sealed.
+//! It counts only if that reaches the newest snapshot, from which a wiped node would start, and if it does not prune.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use primitives::{Height, Millis, Sender};
 
 use crate::message::{Answer, Question};
 use crate::sources::{Asked, Sources};
-use crate::{backfill, timeouts};
+use crate::{Node, backfill, timeouts};
 
 #[derive(Default)]
 pub(crate) struct OtherCopies {
@@ -29,7 +29,7 @@ struct Inquiry {
     is_open: bool,
     due: Millis,
     failures: u32,
-    /// Whether it has said that it prunes, or lacks the block. Release 0.3.0 has every block, and never answers.
+    /// Whether it has said that it prunes, or lacks blocks. Release 0.3.0 has every block, and never answers.
     lacks: bool,
 }
 
@@ -77,10 +77,10 @@ impl OtherCopies {
         &mut self,
         Asked { peer, question, .. }: Asked,
         answer: Option<Answer>,
-        chain: &Chain,
+        Node { chain, sealed_at, now, .. }: Node,
         sources: &mut Sources,
-        now: Millis,
     ) {
+        let now = now.steady;
         let Lookup::Found(first) = chain.id_at(Height(1)) else { return };
         if let (Question::Prunes, Some(Answer::Lacks)) = (question, &answer) {
             return sources.ask(peer, Question::Blocks(first), now);
@@ -88,7 +88,9 @@ impl OtherCopies {
         let is_first = |bytes| {
             backfill::decode(bytes).is_some_and(|(_, blocks)| blocks.iter().any(|it| it.id() == first))
         };
-        let has_it = matches!(&answer, Some(Answer::Blocks(bytes)) if is_first(bytes));
+        let newest_snapshot = chain.commitments().next().map(|(_, it)| it.block.height);
+        let has_it = sealed_at(peer) >= newest_snapshot
+            && matches!(&answer, Some(Answer::Blocks(bytes)) if is_first(bytes));
         if !has_it {
             self.lose(peer);
         }

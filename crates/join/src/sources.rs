@@ -8,19 +8,17 @@ use std::collections::BTreeMap;
 use primitives::{Millis, Sender};
 
 use crate::message::{self, Answer, Question};
+use crate::pace::Pace;
 use crate::{Action, timeouts};
-
-/// A shorter page shows the distance to its peer rather than the link's rate.
-const LONG_PAGE_BYTES: usize = 250_000;
 
 #[derive(Default)]
 pub(crate) struct Sources {
     peers: BTreeMap<Sender, Source>,
-    open: BTreeMap<u32, Asked>,
+    /// Each with the time that it is allowed.
+    open: BTreeMap<u32, (Asked, Millis)>,
     /// Numbers the places and the questions.
     counter: u32,
-    /// The least that a long page of steps or of blocks has taken.
-    quickest_page: Option<Millis>,
+    pace: Pace,
     pub(crate) actions: Vec<Action>,
 }
 
@@ -45,10 +43,12 @@ pub(crate) struct Asked {
     pub(crate) at: Millis,
 }
 
-impl Asked {
-    fn deadline(&self) -> Millis {
-        let is_download = matches!(self.question, Question::Chunk(_));
-        self.at + if is_download { timeouts::DOWNLOAD } else { timeouts::ANSWER }
+/// The time for the answer to `question`, unless that is a page.
+fn fixed_allowance(question: Question) -> Option<Millis> {
+    match question {
+        Question::Offer | Question::Prunes => Some(timeouts::ANSWER),
+        Question::Chunk(_) => Some(timeouts::DOWNLOAD),
+        Question::Steps(_) | Question::Snapshot(_) | Question::Manifest(_) | Question::Blocks(_) => None,
     }
 }
 
@@ -60,12 +60,20 @@ impl Sources {
 
     pub(crate) fn disconnect(&mut self, peer: Sender) {
         self.peers.remove(&peer);
-        self.open.retain(|_, it| it.peer != peer);
+        self.pace.disconnect(peer);
+        self.open.retain(|_, (it, _)| it.peer != peer);
     }
 
     /// Returns the questions whose time is up.
     pub(crate) fn expire(&mut self, now: Millis) -> Vec<Asked> {
-        self.open.extract_if(.., |_, it| it.deadline() <= now).map(|it| it.1).collect()
+        let late = self.open.extract_if(.., |_, (it, allowed)| it.at + *allowed <= now);
+        let late = late.map(|(_, (asked, allowed))| {
+            if fixed_allowance(asked.question).is_none() {
+                self.pace.note_late(asked.peer, allowed);
+            }
+            asked
+        });
+        late.collect()
     }
 
     /// Asks each peer that has made no offer whether it has one now. Release 0.3.0 never answers.
@@ -85,7 +93,8 @@ impl Sources {
 
     pub(crate) fn ask(&mut self, peer: Sender, question: Question, now: Millis) {
         self.counter = self.counter.wrapping_add(1);
-        self.open.insert(self.counter, Asked { peer, question, at: now });
+        let allowed = fixed_allowance(question).unwrap_or_else(|| self.pace.allowance());
+        self.open.insert(self.counter, (Asked { peer, question, at: now }, allowed));
         self.actions.push(Action::Send {
             to: peer,
             bytes: message::question(self.counter, question),
@@ -95,21 +104,21 @@ impl Sources {
 
     /// Whether `peer` has been asked the question with this `id`.
     pub(crate) fn awaits(&self, peer: Sender, id: u32) -> bool {
-        self.open.get(&id).is_some_and(|it| it.peer == peer)
+        self.open.get(&id).is_some_and(|(it, _)| it.peer == peer)
     }
 
     /// Closes the question that `peer` has answered.
     pub(crate) fn close(&mut self, peer: Sender, id: u32) -> Option<Asked> {
-        if self.awaits(peer, id) { self.open.remove(&id) } else { None }
+        if self.awaits(peer, id) { self.open.remove(&id).map(|it| it.0) } else { None }
     }
 
     /// Their answers are ignored from now on.
     pub(crate) fn forget_questions(&mut self) {
-        self.open.retain(|_, it| it.question == Question::Offer);
+        self.open.retain(|_, (it, _)| it.question == Question::Offer);
     }
 
     pub(crate) fn open(&self) -> impl Iterator<Item = &Asked> {
-        self.open.values().filter(|it| it.question != Question::Offer)
+        self.open.values().map(|it| &it.0).filter(|it| it.question != Question::Offer)
     }
 
     /// Those that have offered and are not resting, in the order of the line.
@@ -118,6 +127,14 @@ impl Sources {
             Vec::from_iter(self.peers.iter().filter(|(_, it)| it.has_offered && it.rests_until <= now));
         usable.sort_by_key(|(_, it)| it.place);
         usable.into_iter().map(|it| *it.0).collect()
+    }
+
+    /// The first of those, which goes to the back of the line.
+    pub(crate) fn take_turn(&mut self, now: Millis) -> Option<Sender> {
+        let peer = *self.usable(now).first()?;
+        self.counter = self.counter.wrapping_add(1);
+        self.peers.get_mut(&peer)?.place = self.counter;
+        Some(peer)
     }
 
     /// How many questions `peer` has open.
@@ -131,6 +148,7 @@ impl Sources {
 
     /// A quick peer is asked for more at once, and a slow one for less.
     pub(crate) fn succeed(&mut self, peer: Sender, took: Millis) {
+        self.pace.note_progress();
         if let Some(source) = self.peers.get_mut(&peer) {
             source.failures = source.failures.saturating_sub(1);
             let more = (source.extra + 1).min(message::MAX_WAITING - 1);
@@ -138,12 +156,9 @@ impl Sources {
         }
     }
 
-    /// Whether a page of so many `bytes` came soon enough. A peer is slow only beside others, or all would rest when the node's own link is slow.
-    pub(crate) fn was_prompt(&mut self, bytes: usize, took: Millis) -> bool {
-        if bytes >= LONG_PAGE_BYTES {
-            self.quickest_page = Some(self.quickest_page.map_or(took, |it| it.min(took)));
-        }
-        took <= timeouts::QUICK.max(self.quickest_page.unwrap_or_default().times(3))
+    /// Whether the page that was `asked` for, and has come `now` with so many `bytes`, came soon enough.
+    pub(crate) fn was_prompt(&mut self, asked: Asked, bytes: usize, now: Millis) -> bool {
+        self.pace.was_prompt(asked.peer, bytes, now.since(asked.at))
     }
 
     /// Its questions that fail together count once.
@@ -164,16 +179,38 @@ impl Sources {
 
 #[cfg(test)]
 mod tests {
+    use primitives::BasaltHeight;
+
     use super::*;
 
+    /// Asks `peer` for a long page that takes so long, and returns how long the node waited in vain, if it did.
+    fn fetch(sources: &mut Sources, peer: u8, takes: u64) -> Option<u64> {
+        sources.ask(Sender([peer; 32]), Question::Steps(BasaltHeight(0)), Millis::ZERO);
+        let in_vain = (0..takes).step_by(1_000).find(|&now| !sources.expire(Millis(now)).is_empty());
+        if let Some(asked) = sources.close(Sender([peer; 32]), sources.counter) {
+            sources.was_prompt(asked, 500_000, Millis(takes));
+        }
+        in_vain
+    }
+
     #[test]
-    fn a_page_is_slow_only_if_another_peer_has_shown_that_the_link_is_quicker() {
+    fn pages_come_over_a_link_that_is_slow_or_has_become_so() {
         let mut sources = Sources::default();
-        let pages =
-            [(100, 3_000), (500_000, 3_000), (100, 50), (500_000, 4_500), (500_000, 50), (500_000, 3_000)];
 
-        let are_prompt = pages.map(|(bytes, took)| sources.was_prompt(bytes, Millis(took)));
+        let at_first = [1, 2, 1, 2, 1, 2].map(|peer| fetch(&mut sources, peer, 12_000));
+        fetch(&mut sources, 1, 50);
+        let later = [2, 1, 2].map(|peer| fetch(&mut sources, peer, 8_000));
 
-        assert_eq!(are_prompt, [false, true, true, true, true, false]);
+        assert_eq!(at_first, [Some(5_000), Some(5_000), Some(5_000), Some(10_000), None, None]);
+        assert_eq!(later, [Some(5_000), Some(5_000), None]);
+    }
+
+    #[test]
+    fn silent_peers_get_no_more_time_while_another_sends_pages_in_its_turn() {
+        let mut sources = Sources::default();
+        for _ in 0..3 {
+            assert_eq!([2, 3, 4].map(|peer| fetch(&mut sources, peer, 100_000)), [Some(5_000); 3]);
+            assert_eq!(fetch(&mut sources, 1, 50), None);
+        }
     }
 }

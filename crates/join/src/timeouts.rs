@@ -5,7 +5,10 @@ use primitives::Millis;
 /// How long a peer has for an answer that others are waiting behind.
 pub(crate) const ANSWER: Millis = Millis(5_000);
 
-/// The same for chunks, of which a slow link may be carrying many.
+/// The most that a page gets instead, if the node's own link is slow.
+pub(crate) const SLOWEST_PAGE: Millis = Millis(60_000);
+
+/// The time for chunks, of which a slow link may be carrying many.
 pub(crate) const DOWNLOAD: Millis = Millis(30_000);
 
 /// A peer whose answer took longer than this is asked for less at once, or is passed over for a while.

@@ -83,7 +83,9 @@ impl Replica {
 
     pub(super) fn with_join<T>(&mut self, now: Now, call: impl FnOnce(&mut Join, Node) -> T) -> T {
         let (is_caught_up, is_signer) = (self.tracker.is_caught_up(), self.presence.is_signer());
-        let node = Node { chain: &self.cx.chain, custody: &self.cx.custody, is_caught_up, is_signer, now };
+        let (chain, custody) = (&self.cx.chain, &self.cx.custody);
+        let sealed_at = &|peer: Sender| Some(self.cx.peers.get(&PeerId(peer.0))?.status?.sealed.height);
+        let node = Node { chain, custody, is_caught_up, is_signer, sealed_at, now };
         call(&mut self.joining.join, node)
     }
 

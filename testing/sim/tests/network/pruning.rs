@@ -280,6 +280,31 @@ fn a_peer_that_prunes_is_no_second_copy_although_it_has_deleted_nothing_yet() {
 }
 
 #[test]
+fn a_peer_that_is_stuck_below_the_newest_snapshot_is_no_second_copy() {
+    let mut trial = old_network();
+    let (stuck, is_last) =
+        (follower(&trial.cluster), |it: &Cluster| it.replica(ARCHIVE).unwrap().holds_the_last_copy());
+    trial.cluster.connect_to_all(stuck);
+    for host in trial.cluster.hosts().filter(|it| ![ARCHIVE, stuck].contains(it)) {
+        trial.cluster.prune(host, Some(1_000));
+        run_until(&mut trial.cluster, |it| it.is_ready(host));
+    }
+    let left_at = chain(&trial.cluster, stuck).tip().height;
+    trial.cluster.crash(stuck);
+    let has_moved_on =
+        |it: &Cluster| chain(it, ARCHIVE).commitments().any(|(_, it)| it.block.height > left_at);
+    work_until(&mut trial, |it| has_moved_on(it) && is_last(it));
+
+    trial.cluster.hold_back_batches(Some(stuck));
+    trial.cluster.start(stuck);
+    trial.work_for(seconds(20)).unwrap();
+
+    assert!(chain(&trial.cluster, stuck).sealed().height <= left_at && is_last(&trial.cluster));
+    trial.cluster.hold_back_batches(None);
+    work_until(&mut trial, |it| !is_last(it));
+}
+
+#[test]
 fn a_pruning_node_whose_server_loses_a_signed_block_keeps_its_books() {
     let mut trial = old_network();
     let host = follower(&trial.cluster);
