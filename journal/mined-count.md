@@ -73,6 +73,7 @@ A network that 0.4.0 founded paid 16,000 with three of its eight nodes upgraded,
 
 - **A queue that really is long still raises the fee.** In one draw of eight, Basalt's gaps leave over 8,000 unpaid for long enough to lift the mean fee of 12 hours over 1.05. A flood pays more than under the higher `free_backlog`, and is paid no later. That is the bound at work, since those withdrawals are exposed to a jump.
 - **Miners have a say in fees.** They gain nothing by it, since fees go to the reserve. A majority can bring back the fees of version 3, or the exposure of the higher `free_backlog`.
+- **A reorg of Basalt adds the payouts that it undoes to that exposure.** We [had missed this](bugs/reorg-adds-to-a-jump.md).
 - **The state has one more number,** with a row, a field in a block's delta and a part in a snapshot. Each exists only while the count is above the buried baton's, so everything that versions 1 to 3 write keeps its bytes.
 - A block has 14 more bytes while the buried baton's backlog is over 4,000. A producer reads five more rows for each block.
 - A network that 0.4.0 founded keeps the old fees until it has amended.

@@ -30,9 +30,9 @@ class Run:
     def buried(self) -> tuple[int, float]:
         return self.batons[-6]
 
-    def mined(self) -> int:
+    def mined(self, newest_left_out: int = 0) -> int:
         """What the unburied payouts have paid, each in the proportion in which the buried price covers its own."""
-        (count, price), recent = self.buried(), self.batons[-6:]
+        (count, price), recent = self.buried(), self.batons[-6:][: 6 - newest_left_out]
         return count + sum(int((b[0] - a[0]) * min(1, price / b[1])) for a, b in zip(recent, recent[1:], strict=False))
 
 
@@ -51,12 +51,12 @@ def extrapolated(run: Run) -> float:
     return 2 * run.buried()[0] - run.batons[-11][0]
 
 
-def stated(hostile: float, push: int, step: int) -> Rule:
+def stated(hostile: float, push: int, step: int, newest_left_out: int = 0) -> Rule:
     """Producers state the count. A share of them pushes it up or down as far as it can."""
 
     def rule(run: Run) -> float:
         paid = run.buried()[0]
-        wanted, before = push * 10**9 if run.rng.random() < hostile else run.mined(), max(run.count, paid)
+        wanted, before = push * 10**9 if run.rng.random() < hostile else run.mined(newest_left_out), max(run.count, paid)
         run.count = min(max(min(max(wanted, before - step), before + step), paid), paid + MOST)
         return run.count
 
@@ -115,6 +115,7 @@ def main() -> None:
         "in steps, 28% push up": stated(0.28, 1, STEP),
         "in steps, 28% push down": stated(0.28, -1, STEP),
         "in steps, all push up": stated(1, 1, STEP),
+        **{f"in steps, without the newest {count}": stated(0, 0, STEP, count) for count in (1, 2, 3)},
     }
     print("rule | peak: median, mean, draws within 1.05 | flood: blocks/empty when idle, when moving", end=" ")
     print("| BTC lost in a jump: idle, moving, any fee | stalled: let in")

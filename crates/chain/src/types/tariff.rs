@@ -9,7 +9,7 @@
 //! A withdrawal counts as paid once the baton that sets the price has paid it, or a later one as far as that price would have
 //! been enough (see `rules/mined.rs`). So the bound holds however long the price stays stale. If the market fee rate jumps to `k`
 //! times the price, about `free_backlog + backlog_per_doubling * log2(k)` withdrawals are paid at a loss. Miners with most of the
-//! hashrate can add five full payouts to that.
+//! hashrate can add five full payouts to that, and a reorg of Basalt adds those that it undoes.
 
 use bitcoin::Script;
 use primitives::{FeeRate, Key, Sats, Seq, VBytes};

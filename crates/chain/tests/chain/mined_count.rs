@@ -185,6 +185,30 @@ fn a_reorg_of_the_counted_payouts_undoes_no_block_and_brings_the_surcharge_back(
     assert_eq!((stated, fee(&flood.chain)), (vec![54, 44, 34, 24, 14, 4, 0], Sats(683)));
 }
 
+/// How many withdrawals are unpaid at the old price, once a reorg has undone so many payouts of a flood that goes on.
+fn unpaid_after_a_reorg(depth: u32) -> u64 {
+    let mut flood = Flood::of(1_000, CHAIN_VERSION);
+    flood.play(10, 5, 0);
+    flood.net.grow(&mut flood.chain, run(0, 20));
+    let fork = BasaltHeight(flood.basalt_height - depth);
+    flood.net.peg.prices.retain(|&height, _| height <= fork);
+    flood.net.grow(&mut flood.chain, run(0, 40));
+    flood.recorded() - flood.net.peg.prices[&fork].1.0
+}
+
+#[test]
+fn a_shallow_reorg_exposes_the_reserve_to_a_jump_by_the_payouts_that_it_undoes_and_no_more() {
+    for depth in 0..=5 {
+        assert!(unpaid_after_a_reorg(depth) <= CHEAP + u64::from(depth) * PAYOUT, "at depth {depth}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "more are unpaid at the old price")]
+fn a_shallow_reorg_exposes_the_reserve_to_a_jump_no_more_than_under_version_3() {
+    assert!(unpaid_after_a_reorg(5) <= CHEAP, "more are unpaid at the old price");
+}
+
 #[test]
 fn a_fork_takes_up_the_count_of_its_own_branch() {
     let mut flood = Flood::under_way();
