@@ -197,6 +197,26 @@ fn separate_signers_come_back_from_a_power_cut_at_every_device_with_no_operator(
 }
 
 #[test]
+fn a_reorg_succeeds_while_every_device_is_down_even_under_rules_that_could_be_amended() {
+    let dir = TempDir::new().unwrap();
+    let build = dir.path().join("build");
+    stand_in(&build);
+    let events = json!([
+        withdraw(600, "p2wpkh", 5_000_000),
+        {"at": 1_500, "do": "kill", "who": "device:0-3"},
+        {"at": 1_620, "do": "reorg", "chain": "larkspur", "depth": 3},
+        {"at": 4_500, "do": "restart", "who": "device:0-3"},
+    ]);
+    let fields = json!({"from_release": true, "epoch_blocks": 2_000, "events": events});
+
+    passes(&dir, fields, &["--release-binary", "build"]);
+
+    let faults = history(&dir, "fault");
+    let outcome = faults.iter().find(|it| it["do"] == "reorg").unwrap()["outcome"].as_str().unwrap();
+    assert!(outcome.starts_with("replaced heights"), "{outcome}");
+}
+
+#[test]
 fn a_key_without_a_signer_goes_on_mining_and_the_other_key_of_its_process_goes_on_signing() {
     let dir = TempDir::new().unwrap();
     // Without key 3, no quorum can do without key 0.

@@ -65,6 +65,8 @@ pub(crate) struct View {
     pub(crate) lead: (SealNumber, u8),
     /// The last status of a node that was on the best chain.
     pub(crate) latest: Option<Status>,
+    /// When an honest node last gave its status.
+    pub(crate) heard: Instant,
     /// Basalt's height, and when it last answered.
     pub(crate) basalt_height: BasaltHeight,
     pub(crate) basalt_seen: Instant,
@@ -94,6 +96,7 @@ impl Network {
             blocks: BlockTree::new(genesis.header().hash()),
             lead: (SealNumber::ZERO, 0),
             latest: None,
+            heard: Instant::now(),
             basalt_height: BasaltHeight::ZERO,
             basalt_seen: Instant::now(),
             unswept: Vec::new(),
@@ -145,6 +148,13 @@ impl Network {
         welcome.choose(rng).or_else(|| honest.choose(rng)).cloned()
     }
 
+    /// Any honest node that is no device's. It draws from a generator of its own, so that the clients' draws stay as they are.
+    pub(crate) fn any_other_than_a_device(&self) -> Option<Endpoint> {
+        let view = self.view();
+        let honest = self.for_clients().filter(|it| !view.hostile.contains(&it.node));
+        honest.filter(|it| !matches!(it.node, NodeId::Device(_))).choose(&mut rand::rng()).cloned()
+    }
+
     /// The honest node that is furthest along, and what it last said.
     pub(crate) fn front_runner(&self) -> Option<(Endpoint, Status)> {
         let view = self.view();
@@ -182,6 +192,11 @@ impl Network {
         answer
     }
 
+    /// The best chain is at least this long.
+    pub(crate) fn reach(&self, tip: Height) {
+        self.height.send_if_modified(|height| tip > std::mem::replace(height, tip.max(*height)));
+    }
+
     /// Takes note of a node's status, or of its silence.
     pub(crate) fn note_status(&self, node: NodeId, status: Option<&Status>) {
         let mut view = self.view();
@@ -193,11 +208,11 @@ impl Network {
             view.avoided_until.remove(&node);
         }
         view.statuses.insert(node, status.clone());
+        view.heard = Instant::now();
         self.history.sealed(status.sealed.height);
         let sealed = view.latest.as_ref().map_or(Height::ZERO, |latest| latest.sealed.height);
         if sealed.since(status.sealed.height) <= SEAL_SLACK {
-            let tip = status.tip.height;
-            self.height.send_if_modified(|height| tip > std::mem::replace(height, tip.max(*height)));
+            self.reach(status.tip.height);
         }
         let rank = |status: &Status| (status.sealed.height, status.tip.height);
         if view.latest.as_ref().is_none_or(|latest| rank(status) >= rank(latest)) {

@@ -10,6 +10,7 @@ use futures::StreamExt;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use super::front::follow_in_silences;
 use super::network::{Endpoint, Network};
 
 /// Several nodes are followed at once, so that one that hangs or is cut off does not hold up the event clock.
@@ -27,6 +28,7 @@ pub(crate) fn spawn(network: &Arc<Network>, tasks: &mut JoinSet<()>) {
     for follower in 0..FOLLOWERS {
         tasks.spawn(follow(network.clone(), follower == 0));
     }
+    tasks.spawn(follow_in_silences(network.clone()));
     tasks.spawn(follow_basalt(network.clone()));
     let network = network.clone();
     tasks.spawn(async move {
@@ -42,6 +44,7 @@ pub(crate) fn spawn_for_height(network: &Arc<Network>, tasks: &mut JoinSet<()>) 
     for _ in 0..FOLLOWERS {
         tasks.spawn(follow_height(network.clone()));
     }
+    tasks.spawn(follow_in_silences(network.clone()));
 }
 
 /// Asks every node for its status, and for its committees if it has a new one.
