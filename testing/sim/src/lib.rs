@@ -43,8 +43,9 @@ pub use depositors::Depositors;
 pub use operators::Operators;
 pub use rigging::{Rigging, Tactic};
 pub use run::{
-    Failure, amend_the_fees, amend_the_rules, compare_feeds, cut_the_power, deposit_from_coinbases,
-    join_by_snapshot, lose_deposits, refuse_to_sign, reorganize_in_an_emergency, run, slow_the_devices,
+    FIRST_SEED_FROM_LAST_RELEASE, Failure, amend_the_fees, amend_the_rules, compare_feeds, cut_the_power,
+    deposit_from_coinbases, join_by_snapshot, lose_deposits, refuse_to_sign, reorganize_in_an_emergency, run,
+    slow_the_devices,
 };
 pub use topology::{FederationSize, Topology};
 pub use trial::{FIRST_SEED_WITH_REBOOTS, Summary, Trial};

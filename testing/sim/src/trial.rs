@@ -316,6 +316,8 @@ impl Trial {
         }
         tracing::info!(at = self.cluster.now().0, "calm");
         faults.heal_all(&mut self.cluster);
+        let laggards = Vec::from_iter(self.cluster.hosts().filter(|&it| !self.cluster.is_upgraded(it)));
+        laggards.into_iter().for_each(|host| self.cluster.upgrade(host));
         let summary = Summary { faults: faults.count, ..sequel(self)? };
         conflicting_seal::inject(&mut self.cluster, &mut self.rng)?;
         Ok(summary)

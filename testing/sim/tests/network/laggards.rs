@@ -130,8 +130,35 @@ fn laggards_that_win_the_election_before_new_rules_take_office_only_once_they_ha
     trial.finish().unwrap();
 }
 
+/// The alarm `election_unseated` and the audit's warning both go by this.
+#[test]
+fn under_the_newest_rules_a_winner_that_enrols_and_then_stops_its_signer_is_noticed() {
+    let mut trial = busy_network(Topology { signs_blocks: true, ..topology(300) });
+    let producers = Vec::from_iter(trial.cluster.producers());
+    let (winner, seer) = (producers[3], HostId(0));
+    mine_for(&mut trial.cluster, &producers[..3], winner);
+    work_until(&mut trial, |cluster| chain(cluster, seer).tip().height.0 > 280);
+    trial.cluster.crash(winner);
+
+    work_until(&mut trial, |cluster| chain(cluster, seer).sealed().height.0 > 530);
+    assert_eq!(chain(&trial.cluster, seer).long_unseated(), None);
+    work_until(&mut trial, |cluster| chain(cluster, seer).sealed().height.0 >= 540);
+    assert_eq!(chain(&trial.cluster, seer).long_unseated(), Some(Epoch(1)));
+
+    trial.cluster.start(winner);
+    work_until(&mut trial, |cluster| office(cluster) > Epoch::ZERO);
+    assert_eq!(chain(&trial.cluster, seer).long_unseated(), None);
+    trial.finish().unwrap();
+}
+
 #[test]
 fn every_promise_is_kept_through_faults_while_hosts_upgrade_and_amend_the_rules() {
     let seeds = (0..6).into_par_iter().map(|seed| sim::FIRST_SEED_WITH_REBOOTS + seed);
+    assert!(seeds.filter(|&seed| sim::amend_the_rules(seed).unwrap() == Rules::NEWEST).count() >= 3);
+}
+
+#[test]
+fn so_it_is_in_a_network_that_the_last_release_has_founded() {
+    let seeds = (0..6).into_par_iter().map(|seed| sim::FIRST_SEED_FROM_LAST_RELEASE + seed);
     assert!(seeds.filter(|&seed| sim::amend_the_rules(seed).unwrap() == Rules::NEWEST).count() >= 3);
 }
