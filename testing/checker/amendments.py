@@ -66,6 +66,10 @@ class Amendments:
                 self.waiting[amendment] = height + self.params["epoch_blocks"], slot + delay
                 self.next_number += 1
 
+    def rules_of(self, height: int) -> int:
+        """The version of the rules that the block at that height keeps to."""
+        return max(version for since, version in self.rules.items() if since < height)
+
     def params_at(self, height: int) -> Mapping[str, int]:
         """The settings for a payout that relies on that block."""
         amended = [fees for since, fees in self.in_force.items() if since <= height]

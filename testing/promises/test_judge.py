@@ -15,12 +15,13 @@ import plant
 from acts import upgrading
 from basalt_format import SEATS
 from checks import CHECKS
-from checks.answers import events
+from checks.answers import events, refusals_true
 from checks.customers import _undone_entries
 from checks.finality import cold_devices_wait
 from checks.payments import _followed_runs
 from checks.recycles import _signed_in_office, _spans_without_quorum, sweeps_whole
 from cluster import Cluster
+from encoding import Key, key_of
 from parts import LANES, PARTS
 from reader.references import Use, reference_errors
 
@@ -53,6 +54,22 @@ class FollowedRuns(unittest.TestCase):
         self.assertTrue(holds() and holds(code=-9))
         for wrong in {"runs": 1}, {"id": "other"}, {"id": "unrecorded"}, {"code": 1}, {"state": "submitted"}:
             self.assertFalse(holds(**wrong), wrong)
+
+
+class Refusals(unittest.TestCase):
+    def test_pruned_needs_a_used_nonce_and_spender_revoked_a_revocation(self):
+        spender = Key("spender").text
+
+        def holds(code, used=(), requests=()):
+            signed = SimpleNamespace(signature="s", id="id", account="account", nonce=7, forged=False, script="aa")
+            body, reply = {"signature": "s", "spender": spender}, {"code": code, "final": False, "retryable": False}
+            lines = {"signed": [signed], "call": [SimpleNamespace(path="/requests", status=410, body=body, reply=reply)]}
+            ledger = SimpleNamespace(by_nonce=dict.fromkeys(used), requests=dict(enumerate(requests)))
+            return all(ok for ok, _ in refusals_true(SimpleNamespace(lines=lines, ledger=ledger, epoch_of={}, replies=lambda _: [])))
+
+        revocation = SimpleNamespace(kind="revoke", account="account", appointee=key_of(spender))
+        self.assertEqual([holds("pruned", used=[("account", 7)]), holds("pruned", used=[("account", 6)])], [True, False])
+        self.assertEqual([holds("spender_revoked", requests=[revocation]), holds("spender_revoked")], [True, False])
 
 
 class CaseMarks(unittest.TestCase):

@@ -84,6 +84,8 @@ def fees_are_exact(run):
     for block, fees in fees_by_block(run):
         if not mined.follow(block.get("mined"), block["paid"], recorded, has_withdrawals=bool(block["withdrawals"])):
             yield "wrong mined count", f"block {block['height']} moves it too far, to {block.get('mined')}"
+        elif block.get("mined") is not None and run.amendments.rules_of(block["height"]) < 4:
+            yield "wrong mined count", f"block {block['height']} has one before version 4"
         recorded += len(block["withdrawals"])
         if block["fees"] != total + sum(fees.values()):
             yield "wrong total of fees", f"block {block['height']} adds {block['fees'] - total} sat, not {sum(fees.values())}"

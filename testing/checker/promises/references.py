@@ -16,7 +16,7 @@ def one_request_for_each_reference(run: Evidence) -> Generator[tuple[str, str], 
     uses = [
         Use(each["id"], each["kind"], each["account"], each.get("reference"), each.get("last_height"), block["height"], True, rules)
         for block in run.larkspur
-        for rules in [max(version for since, version in run.amendments.rules.items() if since < block["height"])]
+        for rules in [run.amendments.rules_of(block["height"])]
         for each in block["references"]
     ]
     for use, error in reference_errors(uses):

@@ -5,6 +5,7 @@ import itertools
 import math
 from collections import Counter
 
+from encoding import key_of
 from reader.blocks import format_errors
 
 # How long a node may take to hear of a Basalt reorg.
@@ -35,10 +36,15 @@ def refusals_true(record):
             ok = ok and (not recorded or recorded.height > body["last_height"])
         else:
             deserved = {"bad_signature": request.forged, "recipient_is_vault": request.script in record.epoch_of}
-            # `spenders_refused` and `pruned_only_when_old` judge these two.
-            deserved |= {"spender_revoked": "spender" in body, "pruned": True}
+            # `spenders_refused` and `pruned_only_when_old` judge when a node may say these two.
+            deserved["spender_revoked"] = "spender" in body and _is_revoked(record.ledger, request.account, key_of(body["spender"]))
+            deserved["pruned"] = (request.account, request.nonce) in record.ledger.by_nonce
             ok = not error["final"] and (error["retryable"] or deserved.get(error["code"]))
         yield ok, ok or f"{request.id} was refused with {error}"
+
+
+def _is_revoked(ledger, account, spender):
+    return any((each.kind, each.account, each.appointee) == ("revoke", account, spender) for each in ledger.requests.values())
 
 
 def answers_true(record):

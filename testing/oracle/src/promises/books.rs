@@ -96,6 +96,9 @@ pub fn balanced(audit: &Audit, records: &Records) -> Promise {
     );
     let overstepping = audit.charges.overstepping.iter();
     breaches.extend(overstepping.map(|height| format!("block {} moves the mined count too far", height.0)));
+    let may_count = |height: u64| audit.rules.range(..height).any(|(_, &version)| version >= 4);
+    let early = records.larkspur.iter().filter(|it| it.mined.is_some() && !may_count(it.height.0));
+    breaches.extend(early.map(|it| format!("block {} has a mined count before version 4", it.height.0)));
     let miscounted = audit.charges.miscounted.iter();
     breaches.extend(miscounted.map(|height| format!("block {} has the wrong total of fees", height.0)));
     breaches.extend(miscounts(audit, records));
