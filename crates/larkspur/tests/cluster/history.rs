@@ -34,8 +34,8 @@ async fn nodes_pay_on_from_a_written_history_and_an_empty_one_checks_all_of_it()
     };
     let costs = history::measure(dir.path(), trial).await.unwrap();
     assert!(costs.payouts.count > 0 && costs.sync.is_some());
-    // Whether they can decide depends on how far the network moves meanwhile. They must never accuse it.
-    assert!(costs.audits.len() == 2 && costs.audits.iter().all(|it| matches!(it.exit_code, Some(0 | 1 | 4))));
+    let said = fs::read_to_string(dir.path().join("cluster/audit.log")).unwrap();
+    assert_eq!(Vec::from_iter(costs.audits.iter().map(|it| it.exit_code)), [Some(0); 2], "{said}");
     assert!(store() == before, "the nodes wrote to the history that they share");
 }
 

@@ -101,6 +101,24 @@ async fn devices_found_a_network_only_once_and_after_that_say_what_their_operato
     }
 }
 
+/// Release 0.3.0 never spends a member's mark, so in a network that it can run such a mark does not show that nothing was sealed.
+#[tokio::test]
+async fn members_vouch_for_founders_that_have_lost_their_marks_only_under_rules_that_spend_every_mark() {
+    for is_trusted in [true, false] {
+        let network = Network::founded().await;
+        let mut network = if is_trusted { network } else { network.under_released_rules() };
+        for device in &NODES[..4] {
+            fs::remove_file(format!("/dev/shm/larkspur-{}.founding", network.key(device))).unwrap();
+        }
+        NODES.into_iter().for_each(|node| network.start(node));
+
+        let has_sealed = |status: &api::Status| status.sealed.height.0 > 0;
+        let has_ended = |it: &api::Status| has_sealed(it) || (!is_trusted && it.tip.height.0 > 90);
+        let status = network.until("producer-1", "it has a seal or a long chain", has_ended).await;
+        assert_eq!(has_sealed(&status), is_trusted);
+    }
+}
+
 #[tokio::test]
 async fn founders_and_nodes_refuse_a_network_that_could_fork_or_freeze() {
     let network = Network::founded().await;

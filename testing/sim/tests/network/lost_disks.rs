@@ -11,7 +11,7 @@ use store::MemoryStore;
 use vault::Tier;
 
 use crate::loss::{Loss, for_each_loss, is_back, let_them_try};
-use crate::{answers, await_answer, busy_network, chain, may_answer, run_until, seconds};
+use crate::{answers, await_answer, busy_network, chain, may_answer, run_until, run_while, seconds};
 
 const AMOUNT: Sats = Sats(50_000);
 
@@ -918,8 +918,8 @@ fn four_old_disks_do_not_undo_a_seal_after_the_deadline(loss: Loss) {
 }
 for_each_loss!(four_old_disks_do_not_undo_a_seal_after_the_deadline);
 
-#[test]
-fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
+/// Device 0 is locked, device 2 has died without a lock, and device 1 is down with a new machine.
+fn lock_one_device_and_wipe_another() -> Trial {
     let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
     let mut trial = quiet_network(Topology { federation, ..Topology::default() });
     let (cluster, [intact, wiped, dead]) = (&mut trial.cluster, [0, 1, 2].map(HostId));
@@ -929,6 +929,13 @@ fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
     run_until(cluster, |it| lock(it, intact).is_some() && lock(it, dead).is_none() && is_undecided(it));
     cluster.crash(dead);
     Loss::Machine.strike(cluster, wiped, &MemoryStore::default());
+    trial
+}
+
+#[test]
+fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
+    let mut trial = lock_one_device_and_wipe_another();
+    let (cluster, [intact, wiped, dead]) = (&mut trial.cluster, [0, 1, 2].map(HostId));
     cluster.start(wiped);
 
     // The members may vouch for it first, which binds it to a descendant of the locked block and tells it of no lock.
@@ -942,6 +949,30 @@ fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
     cluster.start(dead);
     trial.work_for(seconds(3)).unwrap();
     trial.finish().unwrap();
+}
+
+#[test]
+fn while_only_the_members_have_vouched_for_it_it_is_on_the_locked_branch_and_answers_nobody() {
+    let mut trial = lock_one_device_and_wipe_another();
+    let (cluster, [intact, wiped, dead]) = (&mut trial.cluster, [0, 1, 2].map(HostId));
+    let (locked, sealed) = (lock(cluster, intact).unwrap(), chain(cluster, intact).last_seal_number());
+    cluster.cut_off(&[intact], true);
+    [wiped, dead].into_iter().for_each(|host| cluster.start(host));
+
+    let is_vouched = |it: &Cluster| {
+        it.replica(wiped).unwrap().signers().absence().is_some_and(|it| it.is_vouched && it.is_cold)
+    };
+    run_until(cluster, is_vouched);
+    run_while(cluster, seconds(5), |it| {
+        let is_on_the_branch = chain(it, wiped).on_best_chain(locked).at_hand().is_some();
+        let has_cast_nothing = lock(it, wiped).is_none() && chain(it, wiped).last_seal_number() <= sealed;
+        is_vouched(it) && is_on_the_branch && has_cast_nothing && !it.is_ready(wiped)
+    });
+
+    cluster.heal();
+    trial.work_for(seconds(3)).unwrap();
+    trial.finish().unwrap();
+    assert!(chain(&trial.cluster, wiped).on_best_chain(locked).at_hand().is_some());
 }
 
 #[test]
