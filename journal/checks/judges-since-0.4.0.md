@@ -50,3 +50,31 @@ Someone who wrote none of these read them, and did not run them with faults plan
 `the_same_holds_for_many_more_seeds` plays 36 seeds, and is ignored. A first run on two cores gave no verdict in over 25 minutes of processor time. At 584729ee it passed, in 163 s on 18 threads.
 
 The stricter checker passed a small rolling upgrade from release 0.4.0. The stricter `wallet_once` has run only on planted records.
+
+## From e4fddca3 to 84049d88
+
+A second reader, who wrote none of it, read all of that range in the checker, the promise harness, the reader and the simulation, and compared it with 8185d515.
+
+| Change | Verdict |
+|---|---|
+| The mined count in the oracle and the checker | **Looser, and tightened.** Both took a block's count under any rules, although the table above says otherwise. A node that had priced withdrawals by one before version 4 would have passed. Each now refuses that, and has a planted test. The harness already refused it, by the block's format. |
+| The words of promise 262 | **They had been rewritten, although the list is frozen.** The old words are back, with a remark. |
+| Waiting amendments in both Python judges | As strict. Before version 4, `has_its_turn` is false whenever anything waits, which is the old rule. The number now rises when an amendment is complete, and nothing could be approved in between. |
+| Ten connectors | As strict. The founders' ten count only under genesis 7. In `safe_to_forget` and in the simulation's `check_at_risk`, the larger figure makes more answers be judged. |
+| The marks of letter case | Stricter under version 4, and unchanged before it. |
+| An older set's undone credits in the harness | It is new, and has two gaps. It does not check the sum if the same block credits that account again. It also does not count the entries of such an output one by one. Nothing judged either at 8185d515. |
+| The laggard's halt, and a refused retry of `--new` | Stricter, as the first review says. |
+| The stories of two devices that stop for good | Their assertions stand. They avoid the moment at which a stopped device alone holds the newest seal, which `overriding.rs` stages on purpose. |
+| The story of devices that have run since the founding | It gained only a wait, without which it staged nothing. |
+| The last approver's and the spender's stories | As strict. Each old demand now passes for honest miners, and is expected to fail with a hostile one. The notice is counted from the same moment. |
+| `rest_the_producers` and `mine_with_own_software` | They are moved code. |
+
+No seed had founded a network as release 0.4.0 does. Those from 60,000,000 now do, and upgrade and amend it among their faults.
+
+### Could promises 90, 340 and 389 be restored?
+
+| Promise | Answer |
+|---|---|
+| 90 | No. An amount that is only near the awaited one is the same input as a stranger's payment, and the old rule succeeded on that. With a txid, the wait still sees any payment. |
+| 340 | Not for today's clients. A joined node could answer at once and mark its list as incomplete, but a client of 0.4.0 reads no such mark, and would miss a payment that it can reclaim. |
+| 389 | Only by breaking the promise that a list can be finished at any node. The node no longer has the old request's terms, so a row that was paid and one that names another payment look alike. Neither row is paid, and the command still fails. |

@@ -86,3 +86,40 @@ Each of these tests passed as the code stands, and failed with each edit in its 
 We began with every test of which the journal said that nobody had seen it fail, and went on to some of which it said nothing. About 30 other bugs' files still say nothing either way.
 
 Nobody has seen the simulation fail a run for [a device that stays cold](tests-that-were-changed.md#the-simulations-wait-for-a-wiped-device).
+
+## The tests since release 0.4.0
+
+A second round used the same method at 84049d88, with 36 edits in one build. Each test below failed with each edit in its row.
+
+| Test | Edits |
+|---|---|
+| `from_version_4_on_a_reference_in_mixed_case_…` | The branch, or the list of references, lacks the mark. |
+| `no_other_letter_case_of_a_paid_or_waiting_…` | A waiting request shows no mark. The wallet asks for none. |
+| `a_key_is_known_as_a_spender_…` | Waiting requests do not count. Strangers' appointments do not sort last. |
+| `what_a_new_spender_has_paid_…` | The spender's own account is not consulted. |
+| `a_stream_that_has_spent_all_it_may_…` | Streams spend their client's calls. |
+| The four tests of `shared_events` | An event outlasts a reorg, is copied, is never dropped, or is never charged. |
+| `each_event_has_its_own_id_…` | A batch keeps its first event's payouts. |
+| `it_takes_one_event_of_any_length_…` | There is no limit. The test then never ends, and we stopped it after five minutes. |
+| `bare_counts_hear_their_unconfirmed_…` | Bare counts are believed. |
+| `a_page_is_slow_only_if_…` | The quickest page is not noted. |
+| The three tests of `spread` | Connections never grow, never shrink, or always grow. |
+| The three tests of `extra_connections` | An anonymous node makes them, they take any message, or a ban hits only the extra one. |
+| `a_peer_that_prunes_is_no_second_copy_…` | No peer says that it prunes. |
+| `a_snapshot_keeps_its_chunks_…` | An unreadable manifest keeps no chunk. |
+| `a_long_rival_branch_is_fetched_…` | Every batch is charged, or a second climb is free too. |
+| `an_override_beside_another_holder_…` | The order is obeyed at once. |
+| `after_a_quick_payout_the_next_is_proposed_alone_…` | There is no hush. |
+| `a_few_withdrawals_do_not_wait_…`, `they_do_wait_if_children_…` | A payout never grows at once, or does so under any rules. |
+| `where_the_rules_give_a_set_one_connector_…` | No spare is asked for. |
+| `a_device_rests_from_roll_calls_after_a_seal_…` | It rests only after a block. |
+| `a_vote_goes_to_the_devices_in_the_order_…` | The devices are not sorted. |
+| `members_vouch_for_founders_that_have_lost_their_marks_…` | A member's mark counts under any rules. |
+| `under_the_newest_rules_a_winner_that_enrols_…` | No election counts as unseated under those rules. |
+
+Two tests passed with an edit:
+
+- **`of_payments_that_are_saved_at_once_the_wait_reports_the_earliest` passed once in four runs** with a wallet that goes by the least txid. Its txids are random, and the earliest of eight is the least in one run of eight. It now releases the payments from one that is followed by a lesser txid.
+- `fifty_streams_get_every_event_…` passes although streams spend their client's calls. The unit test above is the one that guards that.
+
+We did not remove the fixes of recoveries, receipts, bids or the Basalt client.

@@ -197,7 +197,12 @@ class Probe:
         for request, outcome in zip(requests, outcomes):
             # The account is funded and nobody else uses it, so only a node's own troubles or a gap can excuse a refusal.
             if "refused" in outcome and outcome["refused"]["code"] not in ("busy", "not_ready", "nonce_too_far"):
-                self.write("refusal", node=node.name, nonce=request["nonce"], code=outcome["refused"]["code"])
+                if outcome["refused"]["code"] != "pruned" or not self.may_have_pruned(node, request["nonce"]):
+                    self.write("refusal", node=node.name, nonce=request["nonce"], code=outcome["refused"]["code"])
+
+    def may_have_pruned(self, node, nonce):
+        """Only a request that is saved can lie in a block that the node has given up."""
+        return node.name in self.pruning and nonce < self.insist([node], f"/v1/accounts/{self.account}")["saved"]["nonce"]
 
 
 def collect(out, nodes, basalt):
@@ -245,7 +250,7 @@ def main():
     parser.add_argument("--until-height", type=float, default=float("inf"), help="make none from this Larkspur height on")
     parser.add_argument("--collect", metavar="BASALT_URL", help="at the end, also fetch both chains and the committees")
     parser.add_argument("--seldom", nargs="*", default=[], metavar="[NAME=]URL", help=f"more nodes, which are only polled, {SELDOM} times less often")
-    parser.add_argument("--pruning", nargs="*", default=[], metavar="[NAME=]URL", help="more nodes, which prune and so are only polled")
+    parser.add_argument("--pruning", nargs="*", default=[], metavar="[NAME=]URL", help="more nodes, which prune, and so are only polled and sent withdrawals")
     arguments = parser.parse_args()
 
     def connect(nodes=arguments.nodes):
@@ -264,8 +269,8 @@ def main():
         threads += [threading.Thread(target=roamer.roam, args=[connect()]) for _ in range(ROAMERS)]
         threads += [threading.Thread(target=follow, args=[probe, connect()]) for _ in range(FOLLOWERS)]
         if arguments.key:
-            secret = PrivateKey(secret_in(arguments.key))
-            threads.append(threading.Thread(target=probe.withdraw, args=[connect(), secret, arguments.per_second]))
+            secret, targets = PrivateKey(secret_in(arguments.key)), connect(arguments.nodes + arguments.pruning)
+            threads.append(threading.Thread(target=probe.withdraw, args=[targets, secret, arguments.per_second]))
             threads += [threading.Thread(target=Amender(probe, roamer, connect(), secret).work) for _ in range(AMENDERS)]
         # A thread that died would leave a record that is silent about its node, and looks clean.
         crashes = []
