@@ -85,11 +85,11 @@ async fn of_payments_that_are_saved_at_once_the_wait_reports_the_earliest() {
     let network = with_basalt_paused().await;
     let node = network.client("device-1");
     let to = address(&node, network.key("wallet"), None).await.script;
-    let (release, released) = tokio::sync::watch::channel(false);
+    let (release, released) = tokio::sync::watch::channel(Vec::<Txid>::new());
     let (follows, mut followed) = tokio::sync::watch::channel(BTreeSet::new());
     let hold = move |path: &str, _, answer: &mut Value| {
         let Some(txid) = path.strip_prefix("/v1/deposits/") else { return };
-        let is_held = !*released.borrow();
+        let is_held = !released.borrow().iter().any(|it| it.to_string() == txid);
         for it in answer.as_array_mut().into_iter().flatten().filter(|_| is_held) {
             it["state"] = "received".into();
         }
@@ -109,10 +109,12 @@ async fn of_payments_that_are_saved_at_once_the_wait_reports_the_earliest() {
         reaches(&node, txid, DepositState::Saved).await;
     }
 
-    release.send_replace(true);
+    // If the earliest had the least txid too, a wallet that went by txids would pass.
+    let first = txids.windows(2).position(|pair| pair[0] > pair[1]).unwrap_or(0);
+    release.send_replace(txids[first..].to_vec());
 
     let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
-    assert!(has_succeeded && said.contains(&format!("{}, output", txids[0])), "{said}");
+    assert!(has_succeeded && said.contains(&format!("{}, output", txids[first])), "{said}");
 }
 
 /// The proxy plays a forward that never comes.
