@@ -32,6 +32,7 @@ mod failing_calls;
 mod fee_limits;
 mod feed;
 mod final_reclaims;
+mod five_devices;
 mod forgetting;
 mod forward_memos;
 mod forwarding;

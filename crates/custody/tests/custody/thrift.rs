@@ -9,7 +9,7 @@ use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;
 use policy::tx::refusal::Refusal;
 use policy::tx::sweep::SweepTerms;
-use primitives::{FeeRate, Millis, Sats};
+use primitives::{FeeRate, Key, Millis, Sats};
 use store::MemoryStore;
 use vault::{SpendPath, Tier};
 
@@ -168,8 +168,18 @@ fn those_whose_payouts_are_refused_as_wasteful_get_less_time_than_one_that_asks_
 
 /// What a device says when `coordinator` proposes `terms`.
 pub(crate) fn verdict(bench: &mut Bench, coordinator: usize, terms: Terms) -> Result<(), Refusal> {
+    verdict_of(bench, device(7).key(), coordinator, terms)
+}
+
+/// The same of any signer.
+pub(crate) fn verdict_of(
+    bench: &mut Bench,
+    judge: Key,
+    coordinator: usize,
+    terms: Terms,
+) -> Result<(), Refusal> {
     let draft = custody::testing::draft(bench.witness(), &bench.chain, terms).unwrap();
-    let (from, judge) = (device(coordinator).key(), device(7).key());
+    let from = device(coordinator).key();
     let message = match draft.proposal.terms.spend_path() {
         SpendPath::Script { .. } => Message::Proposal(draft.proposal),
         _ => Message::SessionProposal(bench.second_round(from, judge, &draft.proposal)),
