@@ -11,7 +11,7 @@
 //! - It accepts anything once two Basalt blocks have brought no progress on what it refused, but for a joint forward that wastes a
 //!   deposit's higher limit, for a forward that is a [trap](traps), for a fetch from signers who are away, for a connector that would
 //!   strand an older set's deposits, and for a sweep over `fee_cap` that nobody waits for. That many devices must always have asked for one.
-//! - In a halt it judges only the first of those. It judges nothing while it knows of no quorum itself.
+//! - In a halt it refuses no other forward than the first of those. It judges nothing while it knows of no quorum itself.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -117,6 +117,7 @@ impl Thrift {
             history.follow(view, duty);
             // A hostile device could otherwise ask in a quiet time, and pass that off as a stall.
             history.refused_at.take_if(|_| match duty {
+                Duty::Payout if view.is_halted => !super::must_post_in_a_halt(view, mempool),
                 Duty::Payout => mempool.pending.is_none() && !plan::is_due(view, mempool, view.payable()),
                 Duty::Forward(_) => !mempool.has_deposits,
                 Duty::Sweep(_) => false,
@@ -183,8 +184,8 @@ impl Thrift {
         let conduct = history.devices.entry(coordinator).or_default();
         let excess = conduct.excess_of(duty, spend, own);
         require(!is_costly_joint || needs_costly_joint, Refusal::Wasteful)?;
-        // A halted vault must get its deposits back, and has no payout to protect.
-        if view.is_halted {
+        // A halted vault must get its deposits back.
+        if view.is_halted && duty != Duty::Payout {
             return Ok(());
         }
         trap?;

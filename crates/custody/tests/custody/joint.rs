@@ -9,6 +9,7 @@ use deposits::status::deposits::DepositState;
 use policy::tx::deposit::Deposit;
 use policy::tx::forward::ForwardTerms;
 use policy::tx::joint::JointTerms;
+use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;
 use policy::tx::refusal::Refusal;
 use primitives::{Epoch, Millis, Sats};
@@ -19,6 +20,7 @@ use crate::burning::BY_SCRIPT;
 use crate::forwarding::{GATHERING, LIMIT, mine, pay, state};
 use crate::recovery::lose_a_deposit;
 use crate::recycling::finish;
+use crate::thrift::verdict;
 
 /// A deep reorg has undone `handovers` handovers, and the forward of a sealed deposit to the last of those sets. Only the payment is
 /// mined again. The signers have yet to see the rewind.
@@ -488,15 +490,32 @@ fn behind_the_first_handover_of_the_third_rules_a_payment_comes_back_by_a_connec
     assert_comes_back(&mut bench);
 }
 
-#[test]
-fn a_halted_vault_posts_the_third_rules_again_and_pays_nobody_if_the_reorg_has_undone_their_posting() {
-    let (mut bench, _) = undo_payment(Bench::new(&[COIN; 5]), 0, |bench| {
+fn behind_an_undone_posting() -> Bench {
+    let (bench, _) = undo_payment(Bench::new(&[COIN; 5]), 0, |bench| {
         crate::deposits::amend_the_rules(bench, chain::Rules::THIRD);
         bench.run(Millis(5_000));
         bench.hand_over();
         bench.save(&[50_000]);
         pay(bench, 2, 1, COIN, LIMIT)
     });
+    bench
+}
+
+#[test]
+fn one_device_does_not_get_the_allowance_for_the_payout_of_a_halted_vault() {
+    let mut bench = behind_an_undone_posting();
+    bench.mute = devices(0..15);
+    bench.run(Millis(1_200));
+    let to = custody::testing::destination(bench.witness(), &bench.chain).unwrap();
+    let terms = PayoutTerms { to, fee: Sats(12 * 50_000), ..bench.payout_terms() };
+    assert!(bench.witness().is_halted_by_a_credit() && bench.signed_for(Terms::Payout(terms)).is_ok());
+
+    assert_eq!(verdict(&mut bench, 0, Terms::Payout(terms)), Err(Refusal::Wasteful));
+}
+
+#[test]
+fn a_halted_vault_posts_the_third_rules_again_and_pays_nobody_if_the_reorg_has_undone_their_posting() {
+    let mut bench = behind_an_undone_posting();
     let books = |bench: &Bench| bench.witness().peg().books().map(|it| (it.rules(), *it.baton())).unwrap();
     let (rules, before) = books(&bench);
     assert!(!rules.names_payments() && bench.witness().is_halted_by_a_credit());
