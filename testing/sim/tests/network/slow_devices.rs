@@ -353,6 +353,36 @@ fn a_large_payout_that_is_alone_is_signed_in_80_s_under_every_draw() {
     std::thread::scope(|scope| (1..7).for_each(|seed| _ = scope.spawn(move || play(seed))));
 }
 
+/// How long the large payout takes from a block that has mined its small rival ten seconds into the signing, if it had one then.
+fn wait_after_a_void_payout(seed: u64) -> Option<Millis> {
+    let topology = Topology { coins: 8_000, epoch_blocks: 2_880, ..slow(FederationSize::FIVE) };
+    let mut hour = Hour::begin(topology, seed, &[]);
+    let Trial { cluster, users, .. } = &mut hour.trial;
+    for account in [4, 5] {
+        users.withdraw(cluster, HostId(0), account, Sats(1_437_400_000)).unwrap();
+    }
+    let pending = |it: &Cluster| {
+        let baton = it.replica(HostId(0))?.custody().basalt().baton()?.outpoint;
+        it.ledger().mempool().spender(&baton).map(|it| (it.txid, it.tx.input.len()))
+    };
+    let (mut last, mut signed) = (None, 0);
+    hour.run_until(seconds(1_200), |it| {
+        if std::mem::replace(&mut last, pending(it)) != pending(it) {
+            signed = operations(it, Purpose::Payout);
+        }
+        operations(it, Purpose::Payout) > signed + 100
+    });
+    last?;
+    hour.trial.cluster.mine_mempool();
+    Some(hour.run_until(seconds(1_200), |it| pending(it).is_some_and(|(_, inputs)| inputs > 720)))
+}
+
+#[test]
+fn the_keys_do_not_finish_a_large_payout_that_a_block_has_made_void() {
+    let took = (0..6).find_map(wait_after_a_void_payout).unwrap();
+    assert!(took <= seconds(80), "{took}");
+}
+
 fn expect_no_wait_over(limit: Millis, meddle: fn(&mut Cluster)) {
     for seed in 0..24 {
         let longest = longest_wait_up_to_a_large_payout(seed, false, meddle);
