@@ -15,13 +15,15 @@ use books::coins::ORDINARY_CONNECTORS;
 use policy::tx::deposit::Deposit;
 use policy::tx::forward;
 use policy::view::chains::View;
-use primitives::{Epoch, Sats};
+use primitives::{BasaltHeight, Epoch, Sats};
 use vault::Vault;
 
 use super::forward_market::ForwardMarket;
 
 /// With one, deposits that cannot share a forward would take turns.
 const OPEN: usize = 2;
+/// A short rise of the market is over by then.
+const LONG_HELD_BLOCKS: u32 = 6;
 
 /// The pending transaction that spends each coin.
 pub(super) type Spenders<'a> = BTreeMap<&'a OutPoint, &'a PendingSweep>;
@@ -99,6 +101,13 @@ impl<'a> Connectors<'a> {
     /// Whether a stale forward holds each of them.
     pub(super) fn are_all_held_up(&self) -> bool {
         self.all.iter().all(|(_, spender)| spender.is_some_and(|it| self.market.is_stale(it)))
+    }
+
+    /// Those that a stale forward has held for [long](LONG_HELD_BLOCKS).
+    pub(super) fn long_held(&self, height: BasaltHeight) -> impl Iterator<Item = OutPoint> {
+        let is_long_held =
+            move |it: &PendingSweep| self.market.is_stale(it) && height >= it.entered.plus(LONG_HELD_BLOCKS);
+        self.all.iter().filter(move |(_, spender)| spender.is_some_and(is_long_held)).map(|&(coin, _)| coin)
     }
 
     /// The one whose forward is cheapest to replace. One that is on its way counts only if the newcomers `may_evict` such a one.

@@ -188,15 +188,31 @@ fn a_crowd_gets_past_a_reclaim_that_only_miners_see_and_the_fee_does_not_run_awa
     }
 }
 
-/// The reclaim would have to outbid the fee of the whole crowd's forward.
+/// The reclaim would have to outbid the fee of the whole crowd's forward, and no later forward evicts that.
 #[test]
 #[should_panic(expected = "its owner cannot reclaim it")]
 fn a_payment_can_be_reclaimed_although_the_market_has_left_its_forward_behind() {
+    reclaim_from_a_stale_forward(|_| ());
+}
+
+#[test]
+fn later_deposits_evict_such_a_forward_if_that_costs_them_nothing_and_its_payments_can_then_be_reclaimed() {
+    reclaim_from_a_stale_forward(|bench| {
+        mine(bench, 5);
+        let later = pay_many(bench, 40, Sats(1_000_000), LIMIT);
+        mine(bench, 1);
+        let forward = bench.ledger.mempool().spender(&later[0].outpoint).unwrap();
+        assert!(forward.tx.input.len() == 41 && forward.fee.to_sat() < 62 * forward.vbytes);
+    });
+}
+
+fn reclaim_from_a_stale_forward(after_the_rise: fn(&mut Bench)) {
     let mut bench = lasting();
     let crowd = pay_many(&mut bench, 300, Sats(50_000), Sats(2_048));
     mine(&mut bench, 1);
     assert!(bench.ledger.mempool().spender(&crowd[0].outpoint).is_some());
     bench.set_market(60);
+    after_the_rise(&mut bench);
     let_pass(&mut bench, RIPE);
     mine(&mut bench, 2);
     assert!(!has_arrived(&bench, &crowd[0]));
