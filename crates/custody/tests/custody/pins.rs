@@ -581,3 +581,29 @@ fn blocks_that_leave_out_a_price_which_is_no_longer_needed_raise_no_later_payout
         assert!((20..22).contains(&(payout.rate().sat_per_kvb() / 1_000)), "{}", payout.rate());
     }
 }
+
+/// A replacement would have to pay the sweeps' fees again.
+#[test]
+#[should_panic(expected = "the withdrawal misses the block")]
+fn a_withdrawal_is_in_the_next_block_although_a_reorg_has_returned_a_handover_with_its_sweeps() {
+    let mut bench = Bench::newest(&[COIN; 600], 10 * COIN, Params::default());
+    bench.hand_over();
+    bench.run(Millis(4_000));
+    bench.ledger.reorg(1).unwrap();
+    bench.run(Millis(1_200));
+    assert!(bench.mempool_len() > 5);
+
+    bench.save(&[50_000]);
+    next_block(&mut bench);
+
+    assert!(bench.paid() == bench.requested, "the withdrawal misses the block");
+}
+
+/// No signature covers the witness, so the device can add members' signatures until the payout pays less than the market.
+#[test]
+#[should_panic(expected = "its pin holds the queue")]
+fn a_device_cannot_underpay_by_padding_the_witness_even_once() {
+    let mut bench = vault(200);
+    bench.adversaries.insert(device(0).key(), Adversary::new(vec![device(0)], &[Attack::PadWitness]));
+    assert!(pin_the_next_payout(&mut bench) == 1, "its pin holds the queue");
+}

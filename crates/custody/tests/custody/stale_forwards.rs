@@ -325,3 +325,22 @@ fn a_deposit_neither_waits_nor_pays_for_a_later_forward_that_a_reorg_has_put_beh
         assert!(forward.output[0].value.to_sat() > large.amount.0 - 6_000, "{forward:?}");
     }
 }
+
+/// Its set has one connector, and the later forward's memo does not name its deposits.
+#[test]
+#[should_panic(expected = "it waits for the market to fall")]
+fn nor_does_a_deposit_wait_for_such_a_forward_at_a_set_from_before_version_3() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let large = pay(&mut bench, 0, 1, COIN / 10, LIMIT);
+    mine(&mut bench, 1);
+    let first = bench.ledger.mempool().spender(&large.outpoint).unwrap().txid;
+    forwarded(&mut bench, 300, 1_000_000);
+    bench.set_market(12);
+    bench.ledger.reorg(1).unwrap();
+    bench.ledger.mine_privately([]);
+    assert!(bench.ledger.mempool().with_descendants(first).len() > 1);
+
+    mine_slowly(&mut bench, 2 * BLOCKS_TO_ARRIVE);
+
+    assert!(has_arrived(&bench, &large), "it waits for the market to fall");
+}

@@ -119,6 +119,13 @@ fn shrunk_witnesses_do_not_add_up_to_a_rate_above_the_band() {
 }
 
 #[test]
+#[should_panic(expected = "one device has inflated")]
+fn a_device_cannot_raise_a_payouts_rate_by_leaving_room_in_the_witness_empty() {
+    let service = peak(&[4], &[Attack::ShrinkWitness], true);
+    assert!(service.percent_of_market <= 115, "one device has inflated it: {service:?}");
+}
+
+#[test]
 fn four_coordinators_in_a_row_cannot_put_a_payout_off_for_twice_as_long_as_one() {
     let [one, four] = [1, 4].map(|idle| {
         let mut bench = Bench::new(&[10 * COIN; 5]);
