@@ -62,6 +62,8 @@ struct Search {
     suspects: Vec<OutPoint>,
     /// Those that were the only suspect. A server that refuses everything makes one of each deposit.
     culprits: VecDeque<OutPoint>,
+    /// Those that wait until the next culprit is found. If one of them is to blame too, every half that went with it would be refused.
+    set_aside: Vec<OutPoint>,
     next: Attempt,
 }
 
@@ -145,13 +147,20 @@ impl Search {
         let ever_fewer = iter::successors(Some(self.suspects.len() / 2), |&it| (it > 0).then_some(it / 2));
         let without = move |count| culprits.clone().chain(self.suspects.iter().rev().take(count)).copied();
         let choices = ever_fewer.filter(|_| self.next != Attempt::All).map(without).map(BTreeSet::from_iter);
-        choices.filter(|it| !it.is_empty())
+        let narrower = choices.clone().filter(|_| !self.set_aside.is_empty());
+        let narrower = narrower.map(|it| it.into_iter().chain(self.set_aside.iter().copied()).collect());
+        narrower.chain(choices).filter(|it| !it.is_empty())
     }
 
     /// Takes the `deposits` of a refused forward.
     fn narrow(&mut self, deposits: &[OutPoint]) {
         let has_culprit = self.culprits.iter().any(|it| deposits.contains(it));
-        if !has_culprit {
+        if !has_culprit && !self.culprits.is_empty() {
+            // Several are to blame, so a refusal clears none of those that it held.
+            let before = std::mem::replace(&mut self.suspects, deposits.to_vec());
+            self.set_aside.extend(before);
+            self.set_aside.retain(|it| !deposits.contains(it));
+        } else if !has_culprit {
             self.suspects.retain(|it| deposits.contains(it));
             if self.suspects.is_empty() {
                 self.suspects = deposits.to_vec();
@@ -160,6 +169,9 @@ impl Search {
         let is_found = !has_culprit && self.suspects.len() == 1;
         if is_found {
             self.culprits.extend(self.suspects.pop());
+        }
+        if self.suspects.is_empty() {
+            self.set_aside.clear();
         }
         self.next = match self.next {
             Attempt::All if has_culprit && self.culprits.len() > 1 => Attempt::WithOneCulprit,
