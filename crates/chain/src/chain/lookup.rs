@@ -7,11 +7,14 @@ use primitives::{BasaltHeight, BlockId, Height, Sats, Seq};
 
 use super::Chain;
 use crate::state::tables::{BEST, BLOCKS};
-use crate::types::{Block, Header};
+use crate::types::{Block, Header, Withdrawal};
 use Lookup::{Absent, Found, NotKept};
 
 /// No locator is longer than this.
 pub const MAX_LOCATOR: usize = 80;
+
+/// A payout books the fees from behind at most this many unpaid withdrawals, since each must be read to leave its own fee out.
+const FEES_BOOKED_PAST: u64 = 1_024;
 
 /// A locator names this many blocks in a row before its steps begin to double.
 const DENSE_STEPS: usize = 12;
@@ -218,9 +221,32 @@ impl Chain {
     /// The fees that have become the reserve's once a payout that relies on the best chain's block `id` has paid the withdrawals
     /// before `paid`.
     ///
-    /// They are those of every block up to `id` whose withdrawals are all paid, and of the paid withdrawals of the next.
-    /// The fee of an unpaid withdrawal is left out, so that sweeps cannot spend what its payout will need.
+    /// The fee of an unpaid withdrawal is left out, so that sweeps cannot spend what its payout will need. From version 4 of the rules,
+    /// the other fees behind [the next ones](FEES_BOOKED_PAST) count.
     pub fn fees_earned(&self, id: BlockId, paid: Seq) -> Lookup<Sats> {
+        self.fees_earned_beside(id, paid, |count| Some(self.withdrawals(paid, count)))
+    }
+
+    /// The same, for a caller that has a quicker way to read so many `unpaid` withdrawals.
+    pub fn fees_earned_beside<Q: std::ops::Deref<Target = [Withdrawal]>>(
+        &self,
+        id: BlockId,
+        paid: Seq,
+        unpaid: impl FnOnce(usize) -> Option<Q>,
+    ) -> Lookup<Sats> {
+        let passed = self.payable_by(id, paid).min(FEES_BOOKED_PAST);
+        if passed == 0 || !self.rules_at(id.height).spends_sealed_fees() {
+            return self.fees_before(id, paid);
+        }
+        let Some(unpaid) = unpaid(passed as usize).filter(|it| it.len() as u64 == passed) else {
+            return NotKept;
+        };
+        self.fees_before(id, paid.plus(passed))
+            .map(|all| all.saturating_sub(unpaid.iter().map(|it| it.fee).sum()))
+    }
+
+    /// The fees of every block up to `id` whose withdrawals all come before `paid`, and of those withdrawals of the next.
+    fn fees_before(&self, id: BlockId, paid: Seq) -> Lookup<Sats> {
         self.on_best_chain(id).and_then(|()| self.header(id)).and_then(|header| {
             if header.withdrawals <= paid {
                 return Found(header.fees);

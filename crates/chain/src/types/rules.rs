@@ -157,13 +157,18 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
-    /// Whether a payout may spend on its own fee the users' other fees that it books.
+    /// Whether a payout books the users' other fees from behind unpaid withdrawals too, and may spend those that it books on its own fee.
     pub fn spends_sealed_fees(self) -> bool {
         self.includes(Self::FOURTH)
     }
 
     /// Whether what a payout leaves in the baton follows the market above `fee_cap`, and can always fund a sweep.
     pub fn cushions_any_market(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
+    /// Whether a payout tries other coins once the next withdrawal has waited for long.
+    pub fn draws_coins_after_a_stall(self) -> bool {
         self.includes(Self::FOURTH)
     }
 

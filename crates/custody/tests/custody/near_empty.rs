@@ -2,7 +2,7 @@
 
 use chain::{BURIED_DEPTH, Params};
 use policy::tx::delay::Delay;
-use primitives::Sats;
+use primitives::{Sats, Seq};
 
 use crate::bench::{Bench, COIN, devices};
 
@@ -40,14 +40,30 @@ fn fees_that_are_paid_while_a_withdrawal_waits_end_its_wait() {
 }
 
 #[test]
-fn fees_behind_a_withdrawal_that_stays_unpaid_are_not_spent() {
+fn the_fees_of_withdrawals_that_stay_unpaid_are_not_spent() {
+    let mut bench = Bench::newest(&[COIN / 100; 300], RESERVE, Params::default());
+    bench.set_market(60);
+    bench.save(&[1_000]);
+    bench.save(&[290 * COIN / 100]);
+    bench.save(&[1_000; 600]);
+    bench.mine_slowly(BURIED_DEPTH);
+    assert!(bench.chain.tip_header().fees > Sats(10 * RESERVE));
+    assert_eq!((bench.paid(), bench.delay()), (vec![], Some(Delay::ReserveEmpty)));
+}
+
+#[test]
+fn the_other_fees_behind_them_are_booked_in_full() {
     let mut bench = Bench::newest(&[COIN / 100; 300], RESERVE, Params::default());
     bench.set_market(60);
     bench.save(&[1_000]);
     bench.save(&[290 * COIN / 100]);
     bench.open_accounts(ACCOUNTS);
     bench.mine_slowly(BURIED_DEPTH);
-    assert_eq!((bench.paid(), bench.delay()), (vec![], Some(Delay::ReserveEmpty)));
+
+    assert_eq!((bench.paid().len(), bench.delay()), (1, Some(Delay::ReserveEmpty)));
+    let unpaid = bench.chain.withdrawals(Seq(1), 1)[0].fee;
+    assert_eq!(bench.witness().basalt().baton().unwrap().fees + unpaid, bench.chain.tip_header().fees);
+    assert!(bench.held() >= bench.balance().owed.0);
 }
 
 /// The handover has left a coin behind, which the reserve does not sweep, and a withdrawal asks for nearly all of the baton.
@@ -95,7 +111,6 @@ fn fees_end_the_wait_behind_a_baton_that_was_drained_all_the_same() {
 }
 
 #[test]
-#[should_panic(expected = "only a top-up ends the wait")]
 fn fees_that_are_paid_while_a_withdrawal_waits_for_a_sweep_end_its_wait() {
     let params = Params { reserve_target: Sats(COIN), ..Params::default() };
     let mut bench = Bench::newest(&[COIN; 3], RESERVE, params);
@@ -103,5 +118,5 @@ fn fees_that_are_paid_while_a_withdrawal_waits_for_a_sweep_end_its_wait() {
     bench.set_market(60);
     bench.save(&[3 * COIN / 2]);
     bench.open_accounts(ACCOUNTS);
-    assert!(is_all_paid(&mut bench), "only a top-up ends the wait");
+    assert!(is_all_paid(&mut bench), "{:?}", bench.delay());
 }

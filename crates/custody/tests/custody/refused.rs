@@ -1,13 +1,14 @@
 //! What Basalt refuses is not signed again and again, and holds up nothing else.
 
 use bitcoin::{OutPoint, Transaction};
+use chain::Params;
 use itertools::Itertools;
 use policy::tx::proposal::Terms;
-use primitives::Millis;
+use primitives::{Millis, Sats};
 
 use crate::bench::{Bench, COIN, TICK, devices};
 use crate::forwarding::{LIMIT, mine, pay};
-use crate::forwards_attacked::has_arrived;
+use crate::forwards_attacked::{has_arrived, pay_many};
 
 const MINUTE: Millis = Millis(60_000);
 
@@ -137,18 +138,54 @@ fn deposits_that_can_pay_only_together_come_in_after_such_a_spell() {
     assert!(deposits.iter().all(|it| has_arrived(&bench, it)));
 }
 
-/// Every signer derives a payout's inputs, and its terms cannot leave one out. We know of no coin in the books that Basalt refuses.
 #[test]
-#[should_panic(expected = "the queue waits")]
-fn a_coin_that_basalt_refuses_holds_up_no_withdrawal_that_the_others_cover() {
-    let mut bench = Bench::new(&[COIN; 5]);
+fn two_refused_deposits_among_many_do_not_get_all_the_others_blamed_in_turn() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposits = pay_many(&mut bench, 64, Sats(1_000_000), LIMIT);
+    let refused = [25, 57];
+    refuse_spends_of(&mut bench, refused.map(|it| deposits[it].outpoint).to_vec());
+
+    mine(&mut bench, 24);
+
+    let waiting = deposits.iter().positions(|it| bench.ledger.coin(&it.outpoint).is_some());
+    assert_eq!(Vec::from_iter(waiting), refused);
+}
+
+/// How many blocks a withdrawal waits, if Basalt refuses a coin that the others could stand in for. We know of no such coin.
+fn blocks_behind_a_refused_coin() -> Option<u32> {
+    let mut bench = Bench::newest(&[COIN; 5], COIN / 20, Params::default());
     bench.mute = devices(0..15);
     bench.save(&[COIN + COIN / 2]);
     let payout = bench.signed_for(Terms::Payout(bench.payout_terms())).unwrap();
     refuse_spends_of(&mut bench, vec![payout.input[1].previous_output]);
     bench.mute.clear();
 
-    bench.mine_slowly(12);
+    (1..=40).find(|_| {
+        bench.mine_slowly(1);
+        bench.paid() == bench.requested
+    })
+}
 
-    assert!(bench.paid() == bench.requested, "the queue waits");
+#[test]
+fn a_coin_that_basalt_refuses_holds_up_no_withdrawal_for_good_that_the_others_cover() {
+    assert!(blocks_behind_a_refused_coin().is_some(), "the queue waits");
+}
+
+/// Every signer derives a payout's inputs, and its terms cannot leave one out.
+#[test]
+#[should_panic(expected = "the queue waits for the lot")]
+fn nor_does_it_hold_one_up_for_more_than_two_blocks() {
+    assert!(blocks_behind_a_refused_coin().unwrap() <= 2, "the queue waits for the lot");
+}
+
+#[test]
+fn after_an_outage_the_lot_never_keeps_a_payout_from_the_large_coin_that_it_needs() {
+    let coins = [&[COIN, 50 * COIN][..], &[COIN / 2; 200]].concat();
+    let mut bench = Bench::newest(&coins, COIN / 20, Params::default());
+    bench.mute = devices(0..15);
+    bench.save(&[40 * COIN]);
+    for _ in 0..32 {
+        bench.mine(1);
+        assert_eq!(bench.signed_for(Terms::Payout(bench.payout_terms())).unwrap().input.len(), 2);
+    }
 }

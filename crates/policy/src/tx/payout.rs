@@ -6,6 +6,7 @@
 
 mod choice;
 mod connectors;
+mod detour;
 mod income;
 mod waiting;
 
@@ -21,7 +22,6 @@ use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Sats, Seq, VBytes};
 use vault::{SignerSet, SpendPath, Vault};
 
 use self::choice::Choice;
-use self::income::Income;
 pub use self::waiting::awaited;
 use super::budget::{self, FeeBudget, half};
 use super::delay::Delay;
@@ -108,7 +108,7 @@ impl<'a> Payout<'a> {
             handover: handover(view, from, to, terms.relies_on)?,
         };
 
-        let builder = Builder::new(view, params, terms, (from, to), connectors, &commitment, &queue);
+        let builder = Builder::new(view, params, terms, (from, to), connectors, &commitment);
         let planner = Planner {
             genesis: view.genesis,
             books: view.books,
@@ -116,8 +116,9 @@ impl<'a> Payout<'a> {
             posted: commitment.prices.rate,
             taken: 0,
         };
-        let Choice { draft, fee_outputs, delay, bound, fee_budget, is_fetch } =
-            builder.choose(planner, &queue)?;
+        let usual = builder.choose(planner, &queue)?;
+        let (builder, Choice { draft, fee_outputs, delay, bound, fee_budget, is_fetch }) =
+            builder.with_other_coins(planner, &queue, &usual).unwrap_or((builder, usual));
         let does_something = draft.payments > 0
             || builder.refills_reserve(delay)
             || !fee_outputs.is_empty()
@@ -255,13 +256,14 @@ struct Builder<'a> {
     from: &'a Vault,
     rules: Rules,
     budget: FeeBudget,
-    income: Income,
+    /// See [`income`].
+    income: Sats,
     /// See [`budget::highest_market`].
     highest_market: FeeRate,
     /// What its payments leave in the baton if the reserve can pay for the sweeps that make up for it. See [`budget::least_balance`].
     least_balance: Sats,
     limit: Limit,
-    /// The baton, then the coins beside it that pay for their inputs, largest first: more than can fit.
+    /// The baton, then the coins beside it that pay for their inputs, largest first except in a [`detour`]: more than can fit.
     inputs: Vec<(OutPoint, Sats)>,
     input_fee: Sats,
     commitment_bytes: u64,
@@ -276,7 +278,6 @@ impl<'a> Builder<'a> {
         (from, to): (&'a Vault, &Vault),
         connectors: Vec<TxOut>,
         commitment: &Commitment,
-        queue: &[Withdrawal],
     ) -> Self {
         let (baton, limit) = (view.books.baton(), view.books.limit_under(params.daily_fee_limit));
         let input_size = input_size(from, terms.spend_path);
@@ -289,20 +290,13 @@ impl<'a> Builder<'a> {
         let (price, highest_market) =
             (commitment.prices.rate, budget::highest_market(rules, params, terms.rate));
         let income =
-            if rules.spends_sealed_fees() { Income::of(view, terms.relies_on, queue) } else { Income::NONE };
+            if rules.spends_sealed_fees() { income::least(view, terms.relies_on) } else { Sats::ZERO };
         Self {
             view,
             terms,
             from,
             rules,
-            budget: FeeBudget::at_price(
-                view.books,
-                view.loss,
-                params,
-                price,
-                highest_market,
-                income.after(0),
-            ),
+            budget: FeeBudget::at_price(view.books, view.loss, params, price, highest_market, income),
             income,
             highest_market,
             least_balance: match rules.cushions_any_market() {
@@ -329,12 +323,6 @@ impl<'a> Builder<'a> {
             true => Delay::SmallCushion,
             false => Delay::ReserveEmpty,
         }
-    }
-
-    /// What the fee of `draft` may be, beyond what its users have paid. Its payments book the fees that were paid between them.
-    fn fee_budget(&self, draft: Draft) -> Sats {
-        let between = self.income.after(draft.payments).saturating_sub(self.income.after(0));
-        (self.budget.fee + half(between)).min(self.limit.left_for_payouts())
     }
 
     /// What the inputs of `draft` lack for paying `next` as well.
@@ -410,7 +398,7 @@ impl<'a> Builder<'a> {
 
     fn afford(&self, draft: Draft) -> Result<Draft, Delay> {
         let loss = self.fee(draft).saturating_sub(draft.user_fees);
-        let budget = self.fee_budget(draft);
+        let budget = self.budget.fee;
         let shortage = budget::shortage(budget, self.limit.left_for_payouts());
         (loss <= at_first(budget)).then_some(draft).ok_or(shortage)
     }

@@ -185,17 +185,21 @@ fn credited_too_soon(Audit { history, credits, .. }: &Audit) -> Vec<String> {
 }
 
 /// The payouts whose commitments misstate the users' fees. A payout has earned those of every block, up to the one that it
-/// relies on, whose withdrawals are all paid, and those of the paid withdrawals of the next block.
+/// relies on, whose withdrawals are all paid, and those of the paid withdrawals of the next block. Under version 4 of the rules it counts
+/// as if the next 1,024 were paid too, and leaves out their own fees.
 fn miscounts(audit: &Audit, records: &Records) -> Vec<String> {
     let due = |commitment: Commitment| {
         let blocks = records.larkspur.get(..usize::try_from(commitment.relies_on.0).ok()?)?;
-        let whole = blocks
-            .iter()
-            .take(blocks.partition_point(|block| block.withdrawals <= commitment.paid))
-            .next_back();
+        let looks_past = audit.rules.range(..=commitment.relies_on.0).any(|(_, &version)| version >= 4);
+        let recorded = blocks.last().map_or(0, |block| block.withdrawals);
+        let end = commitment.paid
+            + if looks_past { recorded.saturating_sub(commitment.paid).min(1_024) } else { 0 };
+        let whole = blocks.iter().take(blocks.partition_point(|block| block.withdrawals <= end)).next_back();
         let (first, fees) = whole.map_or((0, Sats::ZERO), |block| (block.withdrawals, block.fees));
-        let rest = (first..commitment.paid).map(|seq| audit.queued(seq as usize)?.fee);
-        Some(fees + rest.sum::<Option<Sats>>()?)
+        let of = |seqs: std::ops::Range<u64>| {
+            seqs.map(|seq| audit.queued(seq as usize)?.fee).sum::<Option<Sats>>()
+        };
+        Some((fees + of(first..end)?).saturating_sub(of(commitment.paid..end)?))
     };
     let wrong = audit.history.spends.iter().filter_map(|spend| {
         let (stated, due) = (spend.commitment?.fees, due(spend.commitment?)?);

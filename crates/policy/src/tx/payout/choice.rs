@@ -15,7 +15,7 @@ use primitives::Sats;
 use vault::{SpendPath, Tier};
 
 use super::waiting::Work;
-use super::{Builder, Draft, Income};
+use super::{Builder, Draft};
 use crate::tx::budget::half;
 use crate::tx::delay::Delay;
 use crate::tx::fee_outputs::{Means, Planned, Planner, total};
@@ -57,7 +57,7 @@ impl Builder<'_> {
     /// Whether a payout that leaves the next withdrawal waiting for that reason helps it all the same, by booking fees that double the reserve.
     pub(super) fn refills_reserve(&self, delay: Option<Delay>) -> bool {
         matches!(delay, Some(Delay::ReserveEmpty | Delay::AwaitingSweeps))
-            && self.income.after(0) > half(self.reserve())
+            && self.income > half(self.reserve())
     }
 
     /// Whether `choice` does nothing for the next withdrawal, because the reserve cannot.
@@ -101,7 +101,7 @@ impl Builder<'_> {
     fn only_post(&self) -> Result<Choice, Refusal> {
         require(self.view.may_post_in_a_halt(), Refusal::NotReady)?;
         let draft = self.add(self.bare(), &[]).map_err(Refusal::Delayed)?;
-        let fee_budget = self.fee_budget(draft);
+        let fee_budget = self.budget.fee;
         Ok(Choice { draft, fee_outputs: Vec::new(), delay: None, bound: None, fee_budget, is_fetch: false })
     }
 
@@ -111,7 +111,7 @@ impl Builder<'_> {
         let cash = budget.urgent_sweeps.min(self.cash_for_fee_outputs());
         let fee_outputs = top_ups::plan(&planner, cash, true, self.highest_market);
         require(!fee_outputs.is_empty(), Refusal::Delayed(Delay::AwaitingSweeps))?;
-        let builder = Self { budget, income: Income::NONE, ..self.clone() };
+        let builder = Self { budget, income: Sats::ZERO, ..self.clone() };
         let draft = builder.add(self.bare(), &fee_outputs).map_err(Refusal::Delayed)?;
         Ok(Choice {
             draft,
@@ -174,7 +174,7 @@ impl Builder<'_> {
         if draft.payments > 0 || delay.is_none() {
             draft = self.add_for_consolidations(planner, draft, &mut fee_outputs);
         }
-        Ok(Choice { draft, fee_outputs, delay, bound, fee_budget: self.fee_budget(draft), is_fetch: false })
+        Ok(Choice { draft, fee_outputs, delay, bound, fee_budget: self.budget.fee, is_fetch: false })
     }
 
     /// Adds as many fee outputs for consolidations as fit beside all that `draft` does, and leave the baton its cushion.

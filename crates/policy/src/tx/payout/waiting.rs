@@ -222,7 +222,7 @@ impl Builder<'_> {
 
     /// What it may spend of the reserve, with the fees that it books even if it pays nobody.
     pub(super) fn reserve(&self) -> Sats {
-        self.view.books.spendable_reserve(self.view.loss) + self.income.after(0)
+        self.view.books.spendable_reserve(self.view.loss) + self.income
     }
 
     fn is_enough_left(&self, left: Sats) -> bool {
