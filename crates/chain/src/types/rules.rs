@@ -167,6 +167,11 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
+    /// Whether payouts bid ahead of the market after a large pin. Devices of older releases would refuse that as waste.
+    pub fn lets_payouts_outbid_pins(self) -> bool {
+        self.includes(Self::FOURTH)
+    }
+
     /// Whether a payout tries other coins once the next withdrawal has waited for long.
     pub fn draws_coins_after_a_stall(self) -> bool {
         self.includes(Self::FOURTH)

@@ -189,6 +189,63 @@ fn any_pin_in_a_rising_market_is_over_in_five_blocks_and_costs_at_most_the_allow
     }
 }
 
+/// What each of four payouts costs the reserve, if its recipient pins it for nothing and the market then rises from 100 sat/vB to `risen`.
+fn costs_of_repeated_pins(bench: &mut Bench, risen: u64) -> [u64; 4] {
+    [(); 4].map(|()| {
+        bench.set_market(100);
+        let before = bench.held();
+        bench.save(&[COIN]);
+        pin(bench, 2_400_000);
+        bench.set_market(risen);
+        blocks_until_paid(bench);
+        before - bench.held() - COIN
+    })
+}
+
+fn newest_vault() -> Bench {
+    let mut bench = Bench::newest(&[100 * COIN; 5], 10 * COIN, Params::default());
+    bench.set_market(100);
+    bench.mine(1);
+    bench
+}
+
+#[test]
+fn a_recipient_who_pins_every_payout_gets_one_pin_evicted_while_the_market_only_wobbles() {
+    let mut bench = newest_vault();
+    let [first, later @ ..] = costs_of_repeated_pins(&mut bench, 110);
+    assert!(first > 2_400_000 && later.iter().all(|&it| it < 50_000), "{first}, and then {later:?}");
+
+    bench.set_market(100);
+    bench.mine(144);
+    bench.save(&[COIN]);
+    let payout = bench.ledger.mempool().cluster(newest_payment(&bench).txid)[0];
+    assert!(payout.fee.to_sat() < 103 * payout.vbytes, "payouts still bid ahead a day later");
+}
+
+#[test]
+fn devices_that_have_forgotten_that_pin_keep_no_withdrawal_from_the_next_block() {
+    for forgetful in [1..2, 1..6, 0..1] {
+        let mut bench = newest_vault();
+        bench.down = devices(11..15);
+        costs_of_repeated_pins(&mut bench, 110);
+        for secret in forgetful.map(device) {
+            let disk = bench.stores[&secret.key()].clone();
+            bench.restart(secret, disk);
+        }
+        bench.run(Millis(1_200));
+        bench.save(&[COIN]);
+        bench.run(Millis(3_000));
+        assert_eq!(blocks_until_paid(&mut bench), 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "each pin is evicted")]
+fn nor_does_it_get_more_evicted_if_the_market_rises_by_a_third_each_time() {
+    let [_, later @ ..] = costs_of_repeated_pins(&mut newest_vault(), 133);
+    assert!(later.iter().all(|&it| it < 100_000), "each pin is evicted: {later:?}");
+}
+
 #[test]
 fn the_pin_of_a_hostile_coordinator_who_underpays_and_is_the_recipient_is_over_in_five_blocks() {
     for pin_rate in [3, 40, 99] {

@@ -12,10 +12,14 @@ use books::undone::UndonePayouts;
 use primitives::{BasaltHeight, Epoch, FeeRate};
 use store::Store;
 
+use crate::fees::LEAST_ALLOWANCE;
+
 /// An estimate expires once a poll has failed this many Basalt blocks after it, or none has come by the next. Each block makes a node poll.
 const ESTIMATE_LASTS_BLOCKS: u32 = 2;
 /// A sweep is raised after at most this many blocks have left it out.
 const RECENT_BLOCKS: u32 = 3;
+/// A recipient who has had one large pin evicted is expected to try again for so many blocks.
+const PINS_FEARED_FOR_BLOCKS: u32 = 144;
 
 /// The pending payout was replaced by a more expensive one, so that it need not wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +57,8 @@ pub struct Mempool {
     spends: Option<Spends>,
     /// The last estimate at each recent height, which is the one that the next block was mined at.
     estimates: BTreeMap<BasaltHeight, Estimate>,
+    /// When a payout last paid for more of a pin than any payout may.
+    large_pin_evicted_at: Option<BasaltHeight>,
 }
 
 /// What was seen of the payouts that have replaced each other as spends of one baton.
@@ -99,6 +105,8 @@ pub struct MempoolView<'a> {
     pub pending: Option<&'a PendingPayout>,
     /// Whether a recipient has pinned it.
     pub is_pinned: bool,
+    /// Whether the vault has lately had to evict a large pin.
+    pub fears_pins: bool,
     /// The baton that the pending payout makes, or else the mined one.
     pub newest_baton: Baton,
     /// How many blocks have left out the pending payout and those that it replaced.
@@ -146,6 +154,9 @@ impl Mempool {
             common_urgent: market.urgent,
             pending: None,
             is_pinned: false,
+            fears_pins: self
+                .large_pin_evicted_at
+                .is_some_and(|it| books.height() < it.plus(PINS_FEARED_FOR_BLOCKS)),
             newest_baton: baton,
             missed: 0,
             left_out: FeeRate::ZERO,
@@ -217,6 +228,13 @@ impl Mempool {
             let old = old.filter(|old| old.tx.txid == new.tx.txid || !is_left_to_lie(old, market));
             match self.spends.take().filter(|spends| spends.baton == baton).zip(old) {
                 Some((spends, old)) => {
+                    let pin = old.with_descendants.fee.saturating_sub(old.own.fee);
+                    if old.tx.txid != new.tx.txid
+                        && spends.is_pinned(old)
+                        && pin > market.fee_for(LEAST_ALLOWANCE)
+                    {
+                        self.large_pin_evicted_at = Some(new.entered);
+                    }
                     let left_out = if old.entered < new.entered { offered(old) } else { spends.left_out };
                     Spends { left_out, bump: bump(&spends, old, new, market).or(spends.bump), ..spends }
                 }
