@@ -94,6 +94,13 @@ fn in_a_dear_market_an_overdue_recycle_waits_at_the_floor_for_a_top_up_while_wit
     assert_eq!(bench.coins_at(0), [0; 0]);
 }
 
+/// By the key path it would take about a hundredth of the reserve.
+#[test]
+#[should_panic(expected = "its coins stay under the old keys")]
+fn an_overdue_recycle_that_the_reserve_could_easily_pay_for_is_finished_below_the_floor() {
+    assert!(recycled_under_the_target_at(50).coins_at(0).is_empty(), "its coins stay under the old keys");
+}
+
 /// Anyone can send more dust than any budget moves.
 #[test]
 fn a_recycle_leaves_only_dust_beyond_its_budget_and_the_next_ones_move_that() {

@@ -89,6 +89,24 @@ fn a_deposit_that_a_reorg_puts_ahead_of_the_handover_to_its_address_reaches_the_
     }
 }
 
+#[test]
+#[should_panic(expected = "it names the handover's block")]
+fn under_the_newest_rules_such_a_deposit_names_its_own_block() {
+    let mut bench = lasting();
+    let fork = bench.ledger.height();
+    bench.hand_over();
+    let deposit = bench.deposit(1, &account(1), 500_000);
+    let payment = bench.ledger.transaction(&deposit.txid).unwrap().clone();
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.mine_privately([payment]);
+    let own = BasaltHeight(bench.ledger.height());
+
+    bench.mine_slowly(BURIED_DEPTH);
+    bench.save(&[]);
+
+    assert!(final_entry(&bench, deposit).mined_at == Some(own), "it names the handover's block");
+}
+
 /// Seals Basalt's credits in blocks of release 0.1.0, which have no place for sightings.
 fn save_as_the_first_release(bench: &mut Bench) {
     bench.grow(0);

@@ -52,3 +52,18 @@ fn a_withdrawal_is_only_saved_again_while_its_nodes_server_lacks_the_payout_and_
     );
     assert_eq!(bench.paid(), bench.requested);
 }
+
+/// The node could send the payout to its server again, if it kept the witnesses.
+#[test]
+#[should_panic(expected = "it is only saved again")]
+fn a_pending_withdrawal_stays_so_while_its_nodes_server_lacks_the_payout() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[100_000]);
+    bench.run(Millis(3_000));
+    assert!(bench.nodes[&shop()].payouts().of(Seq::ZERO).is_some());
+
+    bench.lagging.insert(shop());
+    bench.run(Millis(3_000));
+
+    assert!(bench.nodes[&shop()].payouts().of(Seq::ZERO).is_some(), "it is only saved again");
+}

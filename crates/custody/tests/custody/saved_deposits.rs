@@ -228,8 +228,8 @@ fn a_sighting_that_cannot_be_judged_holds_up_no_feed_of_an_account_without_an_ol
     assert_eq!(feed(&bench, shop()).len(), 1);
 }
 
-#[test]
-fn two_weeks_after_an_older_sets_last_credit_a_sighting_neither_adds_to_a_feed_nor_holds_it_up() {
+/// An older set's deposit was credited two weeks ago, and the network has been amended since. No block has sighted the payment.
+fn unsighted_for_two_weeks() -> (Bench, Deposit, Vec<FeedItem>) {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposit = pay_to(&mut bench, 0, customer(7), 400_000);
     save(&mut bench);
@@ -238,6 +238,21 @@ fn two_weeks_after_an_older_sets_last_credit_a_sighting_neither_adds_to_a_feed_n
     (0..2 * RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
     bench.run(Millis(2_000));
     bench.save(&[]);
+    (bench, deposit, before)
+}
+
+/// A node that has started from a snapshot could not judge that sighting, and every node must have the same feed.
+#[test]
+#[should_panic(expected = "the feed never names its customer")]
+fn a_sighting_after_two_weeks_still_names_the_customer_in_the_feed() {
+    let (mut bench, ..) = unsighted_for_two_weeks();
+    seal_offers(&mut bench, shop());
+    assert!(feed(&bench, shop()).iter().any(|it| it.is_attributed), "the feed never names its customer");
+}
+
+#[test]
+fn two_weeks_after_an_older_sets_last_credit_a_sighting_neither_adds_to_a_feed_nor_holds_it_up() {
+    let (mut bench, deposit, before) = unsighted_for_two_weeks();
     let cursor = reader(&bench, shop()).feed(owner(), FeedPlace::default(), 100).next;
 
     seal_offers(&mut bench, shop());
