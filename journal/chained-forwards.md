@@ -29,6 +29,8 @@ A poll makes three or four more calls for each pending forward that has a descen
 
 A set from before version 3 of the rules has one connector, and its memo does not name the deposits. A chain of over four stale forwards runs out of connectors. A stranger can use up the poll's steps with a larger reclaim. In each case the first deposit still pays for the eviction if its address's stated limit covers that, and otherwise waits.
 
+The first of these is shown by `nor_does_a_deposit_wait_for_such_a_forward_at_a_set_from_before_version_3`, which is expected to fail. Such sets stop forwarding a week after the amendment.
+
 ## Test
 
 `a_deposit_neither_waits_nor_pays_for_a_later_forward_that_a_reorg_has_put_behind_its_own` in `custody/stale_forwards.rs`, with rich and poor later payments, mined and unmined.

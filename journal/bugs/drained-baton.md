@@ -20,3 +20,12 @@ The status now says `reserve_empty` for that, under any rules, and the top-up th
 ## Tests
 
 `no_withdrawal_leaves_the_baton_too_little_to_fund_a_sweep` and `unless_the_reserve_cannot_pay_for_that_sweep_and_then_a_top_up_is_asked_for`
+
+## Looked at again
+
+In the expected failure the baton holds a few thousand satoshis, and the smallest payout costs about 12,000 at that market. So no rule about payouts can help, whatever the books say of the reserve. We built neither of the two cures that are left.
+
+| Cure | What stands in its way |
+|---|---|
+| Hold the withdrawal that would drain the baton | It then waits for the top-up in the later one's place. |
+| A sweep that pays its fee from the coin that it moves | Devices could stockpile one for each coin, which is [why fee outputs exist](../fee-limit.md). Tying it to a connector would bound that. But the books, the audit and the oracle would all have to learn a new kind of transaction, which today they call a theft. |

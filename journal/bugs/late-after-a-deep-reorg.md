@@ -34,4 +34,12 @@ Version 4 draws every seed anew, so the two expected failures no longer showed t
 
 Our first fix counted only dust. At 1 sat/vB a connector is none, so two of the four were still left, as in seed 30520165. It now counts all of a batch's coins, which `so_do_they_in_the_cheapest_market` shows.
 
-Still to do: the judge should keep a deposit due once it has been due. Seed 30520200 of release 0.4.0, in which a deposit was due for 35 blocks and never proposed, was not traced.
+Still to do: the judge should keep a deposit due once it has been due.
+
+## Seed 30520200
+
+In this seed of release 0.4.0, a deposit of 0.66 BTC was due for 35 blocks and never proposed. We played it again with logs of every node's waiting payments and watched addresses.
+
+Only one node knew the address, and it never read the payment's block. That node was reading Basalt again after a deep reorg, at three blocks a second. At 174 s its books were at block 59 of 114, with the baton still at the first set, so it gave out an address of that set. The payment was mined in block 120. A second reorg set the node back, and it had reached block 119 at 255 s. It connected no further block before the run ended at 272 s, and block 120 would have been the next. No other node ever watched that address.
+
+So the forwards were not at fault, and our first guess, that a revived set's watches had been dropped, was wrong. The simulated depositor takes an address straight from a node's books, pays it without waiting for `copied`, and announces its payment only if that node is down or wiped. We did not trace why the watch was never sealed.
