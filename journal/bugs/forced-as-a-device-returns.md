@@ -18,4 +18,4 @@ A hostile device can undo an override by joining just before it. It could alread
 
 ## Tests
 
-`so_do_those_that_were_forced_just_as_it_returned` plays three of the timings that failed.
+`so_do_those_that_were_forced_just_as_it_returned` plays three of the timings that failed, and fails without the fix. We ran all 36 once with it, and seals resumed in each.

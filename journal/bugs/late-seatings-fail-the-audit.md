@@ -23,7 +23,8 @@ The store has one more table. An audit makes each later snapshot twice on a netw
 
 ## What stays open
 
-By reading, eleven hostile devices can still have an honest snapshot called false. They must keep a seating back while they seal a whole epoch without it, and then have the network go on from it. A node that withholds a seating that was gone round can do the same, to the audits that ask it. We have staged neither.
+Eleven hostile devices can still have an honest snapshot called false. They must keep a seating back while they seal a whole epoch without it, and then have the network go on from it. A node that withholds a seating that was gone round can do the same, to the audits that ask it. The first cannot be told from a snapshot that leaves out a true change of office. The second would need the audit to call every false snapshot undecided once any election has been passed over, or to fetch the snapshot's own list.
+`nor_does_a_seating_that_was_kept_back_for_an_epoch_and_that_the_network_goes_on_from` and `a_node_that_withholds_such_a_seating_gets_no_snapshot_called_false` are expected to fail.
 
 ## Tests
 

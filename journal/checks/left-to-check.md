@@ -10,7 +10,7 @@ These were each seen once, and not traced:
 - After a deep reorg among random faults, a device stayed halted with `credit_undone` through two minutes of `recover --accept`, while a producer was ready. The run kept neither its logs nor what the device's recovery awaited.
   We read `custody/recovery.rs`, the operator's route and the books' follower, and found no cause. An acceptance takes effect even at a node that is behind, and the deposits were far smaller than the reserve and the accepted loss.
   That leaves a wait for a rewind, as when the device's chain or books differ from the producer's, or commands that never reached it. One more run of that test, with other faults, ended with every node ready.
-  So did 16 runs of five devices on real processes, with one or two deep reorgs while single devices were killed, wiped, rebooted, paused or cut off. If it recurs, keep each node's `recover --json`, tip and Basalt height.
+  So did 16 runs of five devices on real processes, with one or two deep reorgs while single devices were killed, wiped, rebooted, paused or cut off. So did 60 further seeds of the simulation's story of lost deposits (every tenth from 30940007). If it recurs, keep each node's `recover --json`, tip and Basalt height.
 
 Independent tests of the latest fixes left these leads:
 

@@ -28,6 +28,16 @@ impl Cluster {
         host: HostId,
         withheld: usize,
     ) -> Option<Result<Report, Finding>> {
+        self.audit_choosing(memory, host, |wanted| wanted.truncate(wanted.len().saturating_sub(withheld)))
+    }
+
+    /// The same, with those of its seals that the host leaves in when it may `choose`.
+    pub fn audit_choosing(
+        &self,
+        memory: &mut SharedStore,
+        host: HostId,
+        choose: impl FnOnce(&mut Vec<(primitives::Epoch, primitives::SealNumber)>),
+    ) -> Option<Result<Report, Finding>> {
         let chain = self.replica(host)?.chain();
         let basalt = (0..).map_while(|height| self.ledger().block_at(height));
         let basalt = Vec::from_iter(basalt.map(|block| BasaltBlock::from(&**block)));
@@ -41,7 +51,7 @@ impl Cluster {
             Err(finding) => return Some(Err(finding)),
         };
         let mut wanted = chain.seals_for_audit();
-        wanted.truncate(wanted.len().saturating_sub(withheld));
+        choose(&mut wanted);
         let seals =
             Vec::from_iter(wanted.into_iter().filter_map(|(office, number)| chain.seal_of(office, number)));
 

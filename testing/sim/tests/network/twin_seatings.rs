@@ -1,11 +1,12 @@
 //! Honest devices seat one set twice, because the first recovery seal is lost in a power cut.
 
+use audit::Finding;
 use chain::testing::{Kept, Network, device};
 use chain::{Chain, Hashrate, Office, Seal, Statement, precommit_digest};
 use custody::snapshots;
-use primitives::{Epoch, Height};
+use primitives::{Epoch, Height, Millis};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
-use store::Table;
+use store::{MemoryStore, SharedStore, Table};
 
 use crate::lost_disks::{expect_another_seal, hosts};
 use crate::power_cuts::{await_end_of_doubt, cut_the_power, start};
@@ -197,24 +198,68 @@ fn a_later_twin_that_reaches_every_node_just_before_a_snapshot_is_committed_give
     );
 }
 
-#[test]
-fn an_audit_passes_a_snapshot_from_before_a_seating_that_the_network_had_gone_round_came_to_light() {
+fn with_epochs_of_sixty_blocks() -> Trial {
     let topology =
         Topology { epoch_blocks: 60, committee_size: 4, signs_blocks: true, ..Topology::default() };
     let mut trial = Trial::new(topology, 0);
     trial.takes_deposits = false;
+    trial
+}
+
+/// Once a snapshot above block 100 is signed without it, a host is shown the seating of the first election.
+fn reveal_the_first_seating(trial: &mut Trial, host: HostId) {
+    await_snapshot(trial, Height(100));
+    assert_eq!(chain(&trial.cluster, host).office_of(Epoch(1)), None);
+    let hidden = first_seating(chain(&trial.cluster, host), 60);
+    trial.cluster.call(host, |replica, _| replica.add_seal(hidden).unwrap());
+}
+
+fn after_a_seating_that_was_gone_round_has_come_to_light() -> (Cluster, HostId) {
+    let mut trial = with_epochs_of_sixty_blocks();
     let cluster = &mut trial.cluster;
     let (devices, producer) = (Vec::from_iter(cluster.devices()), cluster.producers().next().unwrap());
     cluster.cut_off(&devices, true);
     run_until(cluster, |it| chain(it, producer).tip().height >= Height(135));
     cluster.heal();
     await_snapshot(&mut trial, Height(135));
-    assert_eq!(chain(&trial.cluster, producer).office_of(Epoch(1)), None);
-
-    let hidden = first_seating(chain(&trial.cluster, producer), 60);
-    trial.cluster.call(producer, |replica, _| replica.add_seal(hidden).unwrap());
+    reveal_the_first_seating(&mut trial, producer);
     await_next_snapshot(&mut trial);
+    (trial.cluster, producer)
+}
 
-    let snapshots = trial.cluster.audit_at(producer, 0).unwrap().map(|report| report.snapshots);
+#[test]
+fn an_audit_passes_a_snapshot_from_before_a_seating_that_the_network_had_gone_round_came_to_light() {
+    let (cluster, host) = after_a_seating_that_was_gone_round_has_come_to_light();
+    let snapshots = cluster.audit_at(host, 0).unwrap().map(|report| report.snapshots);
     assert!(snapshots.as_ref().is_ok_and(|&confirmed| confirmed >= 2), "{snapshots:?}");
+}
+
+fn expect_no_accusation<T>(verdict: Result<T, Finding>) {
+    assert!(!verdict.is_err_and(|it| matches!(it, Finding::FalseSnapshot(_))), "it accuses honest signers");
+}
+
+/// The later snapshots have it, and no seal shows that it is missing.
+#[test]
+#[should_panic(expected = "it accuses honest signers")]
+fn a_node_that_withholds_such_a_seating_gets_no_snapshot_called_false() {
+    let (cluster, host) = after_a_seating_that_was_gone_round_has_come_to_light();
+    let hide = |seals: &mut Vec<(Epoch, _)>| seals.retain(|&(office, _)| office != Epoch(1));
+    expect_no_accusation(
+        cluster.audit_choosing(&mut (MemoryStore::shared() as SharedStore), host, hide).unwrap(),
+    );
+}
+
+/// Only hostile devices go on sealing once they have made a seating, so here nobody has derived the winners' address.
+#[test]
+#[should_panic(expected = "it accuses honest signers")]
+fn nor_does_a_seating_that_was_kept_back_for_an_epoch_and_that_the_network_goes_on_from() {
+    let (mut trial, host) = (with_epochs_of_sixty_blocks(), HostId(0));
+    run_until(&mut trial.cluster, |it| chain(it, host).sealed().height >= Height(20));
+    trial.cluster.hosts().for_each(|host| trial.cluster.slow_derivations(host, seconds(30)));
+    reveal_the_first_seating(&mut trial, host);
+    let cluster = &mut trial.cluster;
+    cluster.hosts().for_each(|host| cluster.slow_derivations(host, Millis(1)));
+    let tip = chain(cluster, host).tip().height;
+    run_until(cluster, |it| chain(it, host).sealed().height > tip);
+    expect_no_accusation(trial.cluster.audit_at(host, 0).unwrap());
 }
