@@ -52,7 +52,7 @@ pub(crate) enum Command {
     /// Take back the payments to your deposit addresses that were not forwarded within a week.
     Reclaim(reclaim::Args),
     /// Reclaim such payments straight into your present deposit addresses, each for the same customer.
-    Redeposit(reclaim::Search),
+    Redeposit(reclaim::RedepositArgs),
     /// Show what an account holds. With --genesis, also prove what it held at the last snapshot.
     Balance {
         /// Someone else's account.

@@ -318,10 +318,38 @@ async fn a_redeposit_leaves_a_payment_that_is_credited_already() {
     };
     let node = proxy::start(network.operator_url("device-1"), credit).await;
 
-    let outcomes = network.run(&["wallet", "redeposit", "--scan", "--node", &node]).await.unwrap();
+    let said = network.run(&["wallet", "redeposit", "--scan", "--node", &node]).await.unwrap_err().message;
 
-    assert_eq!(outcomes[0]["deposit"], format!("{txid}:0"));
-    assert_eq!([&outcomes[0]["result"], &outcomes[1]["result"]], ["credited", "sent"]);
+    for outcome in [format!("{txid}:0 was credited"), format!("{txid}:1 is sent back")] {
+        assert!(said.contains(&outcome), "{said}");
+    }
+}
+
+/// The proxy plays a deep reorg that has undone both payments' forwards.
+#[tokio::test]
+async fn a_payment_whose_credit_is_undone_is_named_without_a_scan_and_can_be_redeposited_or_reclaimed() {
+    let network = with_basalt_paused().await;
+    let txid = ripe_payments(&network, &[COIN, COIN]).await;
+    let showing_only = async |vout: u32| {
+        let undo = move |path: &str, _, answer: &mut Value| {
+            let Some(Value::Array(items)) = answer.get_mut("items").filter(|_| path.contains("/deposits"))
+            else {
+                return;
+            };
+            items.retain(|it| it["txid"] == json!(txid) && it["vout"] == vout);
+            items.iter_mut().for_each(|it| (it["state"], it["confirmations"]) = (json!("saved"), json!(0)));
+        };
+        proxy::start(network.operator_url("device-1"), undo).await
+    };
+    let (first, second) = (showing_only(0).await, showing_only(1).await);
+
+    let refusal = network.run(&["wallet", "redeposit", "--node", &first]).await.unwrap_err();
+    assert!(refusal.message.contains(&format!("{txid}:0 was credited")), "{refusal:?}");
+    assert!(refusal.what_to_do.contains("--undone"), "{refusal:?}");
+
+    let moved = network.run(&["wallet", "redeposit", "--undone", "--node", &first]).await.unwrap();
+    let reclaimed = network.run(&["wallet", "reclaim", RECIPIENT, "--node", &second]).await.unwrap();
+    assert_eq!([&moved[0]["result"], &reclaimed[0]["result"]], ["sent", "sent"]);
 }
 
 /// The proxy plays the credit of a redeposit that Basalt has not mined, as after a deep reorg.

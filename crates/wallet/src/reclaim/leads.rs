@@ -141,7 +141,9 @@ impl Wallet {
             }
             listed => listed?,
         };
-        known.retain(|it| matches!(it.state, DepositState::Received | DepositState::NotForwarded));
+        known.retain(|it| {
+            matches!(it.state, DepositState::Received | DepositState::NotForwarded) || is_undone(it)
+        });
         sets.retain(|set| args.scan.is_some() || known.iter().any(|it| it.epoch == Some(set.epoch)));
         if let Some(epochs) = args.epochs {
             sets.retain(|set| epochs.numbers().contains(&set.epoch.0));
@@ -171,6 +173,11 @@ impl Wallet {
             block_seconds: Some(genesis.params.basalt_block_seconds as f64 / f64::from(genesis.speed)),
         })
     }
+}
+
+/// Whether a deep reorg has taken a saved payment out of the vault. It may lie at its address again.
+pub(super) fn is_undone(deposit: &Deposit) -> bool {
+    deposit.state == DepositState::Saved && deposit.confirmations == 0 && deposit.epoch.is_some()
 }
 
 /// What the deposit addresses of each of `sets` are derived from.

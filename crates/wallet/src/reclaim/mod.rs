@@ -18,6 +18,7 @@ use primitives::{BasaltHeight, FeeRate, Sats, SecretKey, VBytes, text};
 use vault::{AddressTerms, DepositAddress, RECLAIM_AFTER_BLOCKS};
 
 use self::leads::Leads;
+pub(super) use self::redeposit::RedepositArgs;
 use self::report::{Attempt, Outcome};
 use self::scan::Scan;
 use super::Wallet;

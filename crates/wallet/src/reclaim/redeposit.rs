@@ -8,14 +8,30 @@ use books::basalt::Utxo;
 use primitives::{Bech32Key, Sats, SecretKey};
 use vault::{AddressTerms, DepositAddress, OWN_NUMBER, RECLAIM_AFTER_BLOCKS};
 
-use super::leads::derive;
+use super::leads::{derive, is_undone};
 use super::report::{self, Attempt, Outcome};
 use super::{Search, Sender};
 use crate::output::advise;
 use crate::{Wallet, with_retries};
 
+#[derive(clap::Args)]
+pub(crate) struct RedepositArgs {
+    #[command(flatten)]
+    search: Search,
+    /// Also move the payments whose credits a deep reorg has undone. Give it only if your books take back the feed's `undone` entries,
+    /// since each payment is credited again under a new txid.
+    // It brings in a payment that could otherwise only be reclaimed; there is no gain to measure. It is off because a client that
+    // follows the guide of release 0.4.0 would credit its customer twice. See journal/bugs/undone-deposit-is-left-in-silence.md.
+    #[arg(long)]
+    undone: bool,
+}
+
 impl Wallet {
-    pub(crate) async fn redeposit(&self, args: Search) -> anyhow::Result<()> {
+    pub(crate) async fn redeposit(
+        &self,
+        RedepositArgs { search: args, undone }: RedepositArgs,
+    ) -> anyhow::Result<()> {
+        let counts = |it: &Deposit| is_credited(it) && !(undone && is_undone(it));
         if args.without_node {
             let problem = "a redeposit needs a node, which names the present deposit addresses";
             return Err(advise(problem, "Leave out --without-node, or use `larkspur wallet reclaim`.").into());
@@ -34,8 +50,9 @@ impl Wallet {
         found.outcomes.retain(|it| !on_time.contains(&it.deposit));
         let known = BTreeSet::from_iter(leads.known.iter().map(|it| OutPoint::new(it.txid, it.vout)));
         let scanned = found.unspent.iter().map(|(_, it)| it.outpoint).filter(|it| !known.contains(it));
-        let mut credited = self.credited_in(scanned.map(|it| it.txid).collect()).await?;
-        credited.extend(self.credited_as_redeposits(&sender.secret, &found.unspent).await?);
+        let mut credited = self.credited_in(scanned.map(|it| it.txid).collect(), counts).await?;
+        credited.extend(leads.known.iter().filter(|it| counts(it)).map(|it| OutPoint::new(it.txid, it.vout)));
+        credited.extend(self.credited_as_redeposits(&sender.secret, &found.unspent, counts).await?);
         for (address, utxo) in found.unspent.extract_if(.., |(_, it)| credited.contains(&it.outpoint)) {
             found.outcomes.push(Outcome::of(&address, &utxo, Attempt::Credited));
         }
@@ -71,14 +88,18 @@ impl Wallet {
     }
 
     /// A deep reorg can put a credited payment back at its address. Under a new txid, its customer would be credited again.
-    async fn credited_in(&self, txids: BTreeSet<Txid>) -> anyhow::Result<BTreeSet<OutPoint>> {
+    async fn credited_in(
+        &self,
+        txids: BTreeSet<Txid>,
+        counts: impl Fn(&Deposit) -> bool,
+    ) -> anyhow::Result<BTreeSet<OutPoint>> {
         let mut credited = BTreeSet::new();
         for txid in txids {
             let mut deposits = match with_retries(async || self.node.deposits(txid).await).await {
                 Err(error) if error.code() == Some(ErrorCode::NotFound) => continue,
                 deposits => deposits?,
             };
-            deposits.retain(is_credited);
+            deposits.retain(&counts);
             credited.extend(deposits.iter().map(|it| OutPoint::new(it.txid, it.vout)));
         }
         Ok(credited)
@@ -90,11 +111,12 @@ impl Wallet {
         &self,
         secret: &SecretKey,
         unspent: &[(DepositAddress, Utxo)],
+        counts: impl Fn(&Deposit) -> bool,
     ) -> anyhow::Result<Vec<OutPoint>> {
         let account = secret.key();
         let mut by_customer = BTreeMap::<_, Vec<_>>::new();
         for it in self.deposits_down_to(account, |_| false).await? {
-            if is_credited(&it) && it.vout == 0 {
+            if counts(&it) && it.vout == 0 {
                 by_customer.entry(it.customer.unwrap_or(OWN_NUMBER)).or_default().push(it);
             }
         }

@@ -12,6 +12,7 @@ use crate::output::{Output, advise, roughly};
 
 const SEND_AGAIN: &str = "After the next Basalt block, run the same command again, with the same address. No payment can be reclaimed twice.";
 const OUTBID: &str = "Wait until the market falls and Basalt mines it, or run the same command with a --fee-rate that pays more. No payment can be reclaimed twice.";
+const UNDONE: &str = "If your books take back the feed's `undone` entries, run the command again with --undone. Otherwise use `larkspur wallet reclaim`, and do so before the address's keys are released.";
 const TRY_LATER: &str = "Run the command again later, unless `larkspur wallet deposits` shows that the payments have been forwarded.";
 
 /// What came of one payment.
@@ -62,7 +63,7 @@ pub(super) enum Attempt {
     },
     /// It cannot be reclaimed now, and could be only at a very low fee rate. Any stranger can send such dust, so it does not count as money left behind.
     Dust,
-    /// Its account has kept the credit, although a deep reorg has undone the forward. It must not be deposited again.
+    /// Its account has kept the credit, although a deep reorg has undone the forward. Deposited again, it gets a second entry in the feed.
     Credited,
 }
 
@@ -95,6 +96,7 @@ pub(super) fn report(
     let left =
         outcomes.iter().filter(|it| matches!(it.result, Attempt::TooEarly { .. } | Attempt::Refused { .. }));
     let left: Sats = left.map(|it| it.paid).sum();
+    let has_undone = outcomes.iter().any(|it| matches!(it.result, Attempt::Credited));
     let is_in_doubt =
         outcomes.iter().any(|it| matches!(it.result, Attempt::MaybeSent { .. } | Attempt::BeingSpent { .. }));
     let what_to_do = match (scan.and_then(|it| it.blind_spot), is_any_sent, left) {
@@ -109,6 +111,7 @@ pub(super) fn report(
             OUTBID.into()
         }
         _ if is_in_doubt => SEND_AGAIN.into(),
+        _ if has_undone => UNDONE.into(),
         (_, false, Sats::ZERO) => "Nothing was sent.".into(),
         (_, false, _) => format!("Nothing was sent. {TRY_LATER}"),
         (_, true, Sats::ZERO) => return show(output, outcomes, lines, scan),
