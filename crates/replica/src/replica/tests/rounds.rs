@@ -117,6 +117,22 @@ fn the_hub_sends_each_new_request_to_the_members_once() {
 }
 
 #[test]
+#[should_panic(expected = "only the member has it early")]
+fn the_express_does_not_single_out_the_members() {
+    let mut hub = Harness::new(vec![device(10)]);
+    let member = producer(0);
+    let proof = member.sign(&crate::presence::digest(hub.network.id(), OTHER_PEER));
+    hub.direct(OTHER_PEER, &Direct::Presence(vec![(member.key(), proof)]));
+    hub.direct(OTHER_PEER, &Direct::Status(Status { is_signer: true, ..hub.status() }));
+    make_busy(&mut hub);
+
+    let route = express_route(&mut hub, 1);
+
+    assert!(route.contains(&OTHER_PEER));
+    assert!(route.contains(&PEER), "only the member has it early");
+}
+
+#[test]
 fn a_burst_goes_by_express_in_one_message_and_the_next_waits_longer() {
     let mut harness = Harness::new(vec![]);
     harness.meet_devices(0..15);
