@@ -224,7 +224,7 @@ Nothing leaves before its record is on disk, as before, and no message has chang
 - **Other tenants.** The host took up to a third of some machines' time, and a bare quorum waits for the worst device. On one set of machines it took up to 41%, and both builds needed 360 to 530 ms, so we threw those runs away. For the runs above we gave the quietest machines to the devices that stay up.
 - **The payouts that are proposed seconds after their seals have two causes.** We looked at every wait of over a second in the six runs. Mostly the pending payout was full, and always so with the later build.
   The other cause is the staged reorg of Basalt. In a trial run it put the handover back into the mempool with sweeps on top, and Basalt asked 662,711 sat of a replacement that offered 248,338. [The ceiling](stormy-backlog.md#the-ceiling) then held new withdrawals for 12 s, until they were enough to pay that.
-  Two more runs of 0.4.0 had such waits, of 19 and 23 s, just after their reorgs. We left that as it is, since a quicker eviction would pay three times the market. The logs of the run at 687ac52a are gone, but it staged the same reorg.
+  Two more runs of 0.4.0 had such waits, of 19 and 23 s, just after their reorgs. We left that as it is, since a quicker eviction would pay three times the market. With few withdrawals they miss that block, which `a_withdrawal_is_in_the_next_block_although_a_reorg_has_returned_a_handover_with_its_sweeps` shows as an expected failure. The logs of the run at 687ac52a are gone, but it staged the same reorg.
 
 ### What stands in the way now
 

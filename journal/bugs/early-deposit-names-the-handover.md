@@ -18,4 +18,4 @@ We built none of these.
 
 ## Test
 
-`a_deposit_with_a_memo_names_its_own_block_although_it_was_mined_ahead_of_the_handover_to_its_address` is expected to fail.
+`under_the_newest_rules_such_a_deposit_names_its_own_block` is expected to fail. The documents now define that height as the block that brought the deposit to the vault.

@@ -30,3 +30,12 @@ A set keeps its 330 sat for as long as it forwards, which is seven epochs. The c
 
 [That limit](../stuck.md#what-is-left) dates from before fee outputs. The dust budget now pays for the replacement, after the next handover.
 `a_stuck_sweep_that_costs_more_to_replace_than_it_holds_is_replaced_after_the_next_handover` passed with no change to the code.
+
+## A lower floor for valuable coins, on paper
+
+We worked out two more rules for an overdue recycle, and built neither.
+
+- **Pass the floor for batches that are worth 1,000 times their fee output.** Nearly every batch of a vault of 30,000 BTC is, so that is no floor at all.
+- **Pass it if the whole recycle is cheap.** Signers that are away make a sweep up to 17 times as dear. To keep half of the reserve even then, the key path must cost under 1/32 of it. At 50 sat/vB and a margin of 1.8, a UTXO is reckoned at 7,300 sat. A reserve of 2 BTC would then move 850 UTXOs, and 8,000 would need 19 BTC, which is far above the floor. It would help only a small vault.
+
+`an_overdue_recycle_that_the_reserve_could_easily_pay_for_is_finished_below_the_floor` is now the expected failure for the floor. The dust has a passing test of its bound.

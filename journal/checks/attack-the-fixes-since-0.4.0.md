@@ -21,7 +21,7 @@ Three testers had half an hour each to read the fixes and break them on real pro
 | The payout of a halted vault evicted the undone payouts. The fix had caused this. | Reading, and then a test | [Fixed](../bugs/undone-posting-strands-deposits.md) |
 | A stranger's reclaims made a poll take thousands of calls. The fix had caused this. | Reading | [Fixed](../chained-forwards.md) |
 | With a dead device or restored disks, no status named a command that worked. The fix had caused this. | Reading | Fixed |
-| Fees that come after a withdrawal cannot fund its sweep. | Reading, and then a test | [Open](../bugs/sealed-fees-cannot-be-spent.md) |
+| Fees that come after a withdrawal cannot fund its sweep. | Reading, and then a test | [Fixed under version 4](../bugs/sealed-fees-cannot-be-spent.md) |
 | Parking a block under version 1 can split a network in mid-upgrade. The fix has caused this. | Reading | [Open](../bugs/first-rules-lose-a-withdrawal.md); the runbook gives a safe order |
 | The API's guide still had clients credit from the event stream, and the wallet's promised to pay a list that it refuses. | Reading, and one run | Both pages are rewritten |
 
@@ -49,9 +49,9 @@ The first run of all tests on the joined fixes had 13 failures, and one seed sho
 
 Payouts:
 
-- A coordinator of 0.4.0 whose sweep new devices refuse may fall back to a dearer spend path.
-- In a halt, devices judge no payout's fee as waste, so one hostile device could take the whole allowance of the payout that only posts.
-- Two refused deposits make the search blame innocent ones in turn.
+- A coordinator of 0.4.0 whose sweep new devices refuse may fall back to a dearer spend path. By reading it does, while one to four devices are new and the market is over `fee_cap`, and the fee output bounds the cost. We have not run it.
+
+Two more proved true, and are fixed: [the allowance in a halt](../bugs/halted-payout-takes-the-allowance.md) and [two refused deposits](../bugs/two-refused-deposits.md).
 
 The wallet and the API:
 
