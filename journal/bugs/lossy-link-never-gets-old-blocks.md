@@ -25,10 +25,14 @@ A page gets three times as long as the quickest long one so far, between 5 s and
 
 That was not true of old blocks at first. Their turn was an index into a line that changed with each failure, so a silent peer could be asked twice before an honest one, and `a_node_that_has_joined_serves_the_next` failed. They now follow the line too.
 
+## A second find
+
+The same test then joined in an emergency over a clean link of 6 Mbit/s. Three peers each sent a proof of 2 MB at once, and all came late. The fix above did not cover that, since each new round begins with a quick page of the walk, which set the time back. Proofs now have a time of their own.
+
 ## Cost
 
 A slow link still loses five seconds to each peer before its first page comes.
 
 ## Tests
 
-`pages_come_over_a_link_that_is_slow_or_has_become_so`, and `silent_peers_get_no_more_time_while_another_sends_pages_in_its_turn` for the bound that must stay.
+`proofs_that_share_a_narrow_link_get_more_time_although_the_walk_before_each_is_quick`, `pages_come_over_a_link_that_is_slow_or_has_become_so`, and `silent_peers_get_no_more_time_while_another_sends_pages_in_its_turn` for the bound that must stay.

@@ -15,7 +15,7 @@ use tracing::{debug, info};
 use crate::anchor::{Next, Search};
 use crate::basalt::{Asker, Reply};
 use crate::job::{Checked, Outcome};
-use crate::message::{Answer, Question};
+use crate::message::{self, Answer, Question};
 use crate::sources::{Asked, Sources};
 use crate::state::Target;
 use crate::trail::Trail;
@@ -275,6 +275,7 @@ impl Joiner {
             }
             (Question::Snapshot(_), Some(Answer::Snapshot(proof)), Stage::Choosing { anchor, best, .. }) => {
                 let Some(commitment) = proof.check(*anchor) else { return sources.ban(peer, now) };
+                sources.was_prompt(asked, message::encoded_len(&proof), now);
                 // The snapshot's books are false for a node whose Basalt has another block there.
                 let tip = self
                     .search
@@ -296,6 +297,7 @@ impl Joiner {
             ) => {
                 let Some(oldest) = page.check(*anchor) else { return sources.ban(peer, now) };
                 *further = Some(oldest);
+                sources.was_prompt(asked, message::encoded_len(&page), now);
                 true
             }
             (Question::Manifest(root), Some(Answer::Manifest(manifest)), Stage::Listing(target)) => {

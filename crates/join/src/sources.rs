@@ -18,7 +18,10 @@ pub(crate) struct Sources {
     open: BTreeMap<u32, (Asked, Millis)>,
     /// Numbers the places and the questions.
     counter: u32,
-    pace: Pace,
+    /// Of the pages that one peer at a time is asked for.
+    pages: Pace,
+    /// Of the proofs of a snapshot, which are longer, and come from several peers at once.
+    proofs: Pace,
     pub(crate) actions: Vec<Action>,
 }
 
@@ -43,16 +46,16 @@ pub(crate) struct Asked {
     pub(crate) at: Millis,
 }
 
-/// The time for the answer to `question`, unless that is a page.
-fn fixed_allowance(question: Question) -> Option<Millis> {
-    match question {
-        Question::Offer | Question::Prunes => Some(timeouts::ANSWER),
-        Question::Chunk(_) => Some(timeouts::DOWNLOAD),
-        Question::Steps(_) | Question::Snapshot(_) | Question::Manifest(_) | Question::Blocks(_) => None,
-    }
-}
-
 impl Sources {
+    /// `None` if the answer to `question` has a fixed time.
+    fn pace_of(&mut self, question: Question) -> Option<&mut Pace> {
+        match question {
+            Question::Offer | Question::Prunes | Question::Chunk(_) => None,
+            Question::Steps(_) | Question::Manifest(_) | Question::Blocks(_) => Some(&mut self.pages),
+            Question::Snapshot(_) => Some(&mut self.proofs),
+        }
+    }
+
     pub(crate) fn connect(&mut self, peer: Sender) {
         self.counter = self.counter.wrapping_add(1);
         self.peers.insert(peer, Source { place: self.counter, ..Source::default() });
@@ -60,20 +63,22 @@ impl Sources {
 
     pub(crate) fn disconnect(&mut self, peer: Sender) {
         self.peers.remove(&peer);
-        self.pace.disconnect(peer);
+        self.pages.disconnect(peer);
+        self.proofs.disconnect(peer);
         self.open.retain(|_, (it, _)| it.peer != peer);
     }
 
     /// Returns the questions whose time is up.
     pub(crate) fn expire(&mut self, now: Millis) -> Vec<Asked> {
-        let late = self.open.extract_if(.., |_, (it, allowed)| it.at + *allowed <= now);
-        let late = late.map(|(_, (asked, allowed))| {
-            if fixed_allowance(asked.question).is_none() {
-                self.pace.note_late(asked.peer, allowed);
+        let late = Vec::from_iter(
+            self.open.extract_if(.., |_, (it, allowed)| it.at + *allowed <= now).map(|it| it.1),
+        );
+        for &(asked, allowed) in &late {
+            if let Some(pace) = self.pace_of(asked.question) {
+                pace.note_late(asked.peer, allowed);
             }
-            asked
-        });
-        late.collect()
+        }
+        late.into_iter().map(|(asked, _)| asked).collect()
     }
 
     /// Asks each peer that has made no offer whether it has one now. Release 0.3.0 never answers.
@@ -93,7 +98,9 @@ impl Sources {
 
     pub(crate) fn ask(&mut self, peer: Sender, question: Question, now: Millis) {
         self.counter = self.counter.wrapping_add(1);
-        let allowed = fixed_allowance(question).unwrap_or_else(|| self.pace.allowance());
+        let fixed =
+            if matches!(question, Question::Chunk(_)) { timeouts::DOWNLOAD } else { timeouts::ANSWER };
+        let allowed = self.pace_of(question).map_or(fixed, |it| it.allowance());
         self.open.insert(self.counter, (Asked { peer, question, at: now }, allowed));
         self.actions.push(Action::Send {
             to: peer,
@@ -148,7 +155,7 @@ impl Sources {
 
     /// A quick peer is asked for more at once, and a slow one for less.
     pub(crate) fn succeed(&mut self, peer: Sender, took: Millis) {
-        self.pace.note_progress();
+        self.pages.note_progress();
         if let Some(source) = self.peers.get_mut(&peer) {
             source.failures = source.failures.saturating_sub(1);
             let more = (source.extra + 1).min(message::MAX_WAITING - 1);
@@ -158,7 +165,7 @@ impl Sources {
 
     /// Whether the page that was `asked` for, and has come `now` with so many `bytes`, came soon enough.
     pub(crate) fn was_prompt(&mut self, asked: Asked, bytes: usize, now: Millis) -> bool {
-        self.pace.was_prompt(asked.peer, bytes, now.since(asked.at))
+        self.pace_of(asked.question).is_none_or(|it| it.was_prompt(asked.peer, bytes, now.since(asked.at)))
     }
 
     /// Its questions that fail together count once.
@@ -203,6 +210,20 @@ mod tests {
 
         assert_eq!(at_first, [Some(5_000), Some(5_000), Some(5_000), Some(10_000), None, None]);
         assert_eq!(later, [Some(5_000), Some(5_000), None]);
+    }
+
+    #[test]
+    fn proofs_that_share_a_narrow_link_get_more_time_although_the_walk_before_each_is_quick() {
+        let (mut sources, anchor) =
+            (Sources::default(), chain::testing::Setup::default().genesis().header().id());
+        let waits = [(); 4].map(|()| {
+            fetch(&mut sources, 1, 700);
+            (1..=3)
+                .for_each(|peer| sources.ask(Sender([peer; 32]), Question::Snapshot(anchor), Millis::ZERO));
+            (0..100).find(|second| sources.expire(Millis(second * 1_000)).len() == 3)
+        });
+
+        assert_eq!(waits, [5, 5, 10, 20].map(Some));
     }
 
     #[test]
