@@ -222,7 +222,7 @@ impl Chain {
     /// before `paid`.
     ///
     /// The fee of an unpaid withdrawal is left out, so that sweeps cannot spend what its payout will need. From version 4 of the rules,
-    /// the other fees behind [the next ones](FEES_BOOKED_PAST) count.
+    /// the other fees behind the next 1,024 count.
     pub fn fees_earned(&self, id: BlockId, paid: Seq) -> Lookup<Sats> {
         self.fees_earned_beside(id, paid, |count| Some(self.withdrawals(paid, count)))
     }
