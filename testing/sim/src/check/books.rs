@@ -35,7 +35,7 @@ impl Checker {
         let posted = mined(cluster).filter_map(|(_, tx)| Commitment::of(tx)?.rules);
         let rules = posted.fold(cluster.genesis().first_rules().version(), u32::max);
         let is_cramped = cluster.genesis().params.max_tx_size.0 < 6_880;
-        let each = connectors_under(if is_cramped { 3 } else { rules.max(3) });
+        let each = connectors_under(if is_cramped { rules.min(3) } else { rules });
         let mut may_stay =
             BTreeSet::from_iter(holders.flat_map(|it| (0..each).map(move |number| (it, number))));
         let is_stranded = |(outpoint, coin): &(OutPoint, &basalt::Coin)| {
