@@ -14,10 +14,13 @@ So whatever stopped payouts for a day also stopped the amendment. That includes 
 
 Signers have [told each other which rules they know](../rolling-upgrades.md) since release 0.4.0. So a node now asks that the set with the baton has a normal quorum that has said so, as the set in office must. `inspect` names the signers that it waits for.
 
+Our first fix asked that of the mined baton's set alone. An independent test on real processes had a signed handover wait in Basalt's mempool while a later set took office. The rules came, the handover was mined, and the vault sat with a pool that had not upgraded.
+So every set that has taken office since the baton's needs such a quorum too.
+
 ## Cost
 
-That set is now held to its normal quorum, and no longer to the amendment's 13 devices and 85% of the weight.
+Those sets are held to their normal quorums, and no longer to the amendment's 13 devices and 85% of the weight. If one of them has left for good, new rules still wait for a handover.
 
 ## Tests
 
-`new_rules_are_approved_although_a_stop_of_payouts_has_outlasted_an_election` in the simulation failed before the fix. `approvals_wait_for_the_absent_majority_of_an_earlier_set_that_still_has_the_baton` guards the new condition.
+`new_rules_are_approved_although_a_stop_of_payouts_has_outlasted_an_election` in the simulation failed before the fix. `approvals_wait_for_the_absent_majority_of_an_earlier_set_that_still_has_the_baton` and its neighbour guard the new condition.

@@ -131,7 +131,8 @@ fn of_set<'a>(cx: &Context, set: &'a SignerSet, rules: Rules) -> SetReadiness<'a
     let members = Vec::from_iter(set.members().iter().map(|it| (it.key, it.weight.0)));
     let members = cx.keys.is_device().then(|| layer(members, tiers.map(|tier| set.weight_needed(tier).0)));
     // An earlier set whose signers have left for good has no quorum to lose, and must not hold the network back for ever.
-    let is_earlier = set.epoch() < cx.chain.office().epoch() && Some(set.epoch()) != holder(cx);
+    // One that the baton has not passed may yet get it, by a handover that is signed already.
+    let is_earlier = set.epoch() < cx.chain.office().epoch() && holder(cx).is_none_or(|it| set.epoch() < it);
     let holds_up = |it: &LayerReadiness| if is_earlier { it.would_lose_a_quorum() } else { !it.has_quorum() };
     SetReadiness {
         holds_up: holds_up(&devices) || members.as_ref().is_some_and(holds_up),

@@ -85,12 +85,24 @@ fn approvals_wait_for_an_earlier_set_that_still_forwards_and_devices_say_whom_it
 /// Other earlier sets hold nothing up for signers that nobody has heard from.
 #[test]
 fn approvals_wait_for_the_absent_majority_of_an_earlier_set_that_still_has_the_baton() {
+    expect_a_wait_for_the_sets_up_to(Epoch::ZERO);
+}
+
+/// A handover to it may be signed already, and be mined at any time.
+#[test]
+fn approvals_wait_for_the_absent_majority_of_a_set_that_the_baton_has_yet_to_pass() {
+    expect_a_wait_for_the_sets_up_to(Epoch(1));
+}
+
+/// No handover is mined, and the two largest pools leave after the term of `last`.
+fn expect_a_wait_for_the_sets_up_to(last: Epoch) {
     let mut trial = busy_network(Topology { daily_fee_limit: Sats(400_000), ..topology(60) });
     trial.takes_deposits = false;
     trial.cluster.set_market_rate(900);
     let producers = Vec::from_iter(trial.cluster.producers());
+    work_until(&mut trial, |cluster| chain(cluster, observer(cluster)).open_election() > last);
     mine_for(&mut trial.cluster, &producers[..2], producers[2]);
-    work_until(&mut trial, |cluster| office(cluster) > Epoch::ZERO);
+    work_until(&mut trial, |cluster| office(cluster) > last);
     producers[..2].iter().for_each(|&host| trial.cluster.crash(host));
     for host in trial.cluster.devices() {
         trial.cluster.crash(host);
@@ -104,7 +116,7 @@ fn approvals_wait_for_the_absent_majority_of_an_earlier_set_that_still_has_the_b
 
     let (_, sets) = trial.cluster.replica(HostId(0)).unwrap().signers().readiness().unwrap();
     let held = Vec::from_iter(sets.iter().filter(|it| it.holds_up).map(|it| it.set.epoch()));
-    assert_eq!((approved(&trial.cluster), held), (0, vec![Epoch::ZERO]));
+    assert_eq!((approved(&trial.cluster), held), (0, Vec::from_iter((0..=last.0).map(Epoch))));
     producers[..2].iter().for_each(|&host| trial.cluster.start(host));
     crate::run_until(&mut trial.cluster, |cluster| approved(cluster) == 1);
 }
