@@ -262,13 +262,13 @@ class PlantedFaults(MadeUpRun):
             self.assertEqual(self.reasons(before, (17, most, limit), (18, limit // 144 + 1, None)), ["above the daily limit"])
 
     def test_under_version_4_an_amended_limit_takes_over_what_was_spent(self):
-        for limit, carried in (2 * LIMIT, LIMIT), (LIMIT // 2, LIMIT // 4):
+        for limit, carried in (2 * LIMIT, LIMIT), (LIMIT // 2, LIMIT // 2):
             self.setUp()
             self.genesis["version"] = 7
             self.approve(2, limit=limit)
             before, most = (16, LIMIT + LIMIT // 144, None), limit - carried + limit // 144
             self.assertEqual(self.reasons(before, (17, most, limit)), [])
-            self.assertEqual(self.reasons(before, (17, most + 2, limit)), ["above the daily limit"])
+            self.assertEqual(self.reasons(before, (17, most + 4, limit)), ["above the daily limit"])
 
     def test_a_posted_limit_that_no_amendment_allows_is_found_and_raises_nothing(self):
         broken = ["a posted limit is not in force", "above the daily limit"]

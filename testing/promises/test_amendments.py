@@ -120,7 +120,7 @@ class AmendedLimits(unittest.TestCase):
 
     def test_under_version_4_an_amended_limit_takes_over_what_was_spent(self):
         before = (IN_FORCE - 1, HALF, None)
-        for limit, left in (2 * LIMIT, HALF + HALF // 144), (LIMIT // 2, 0):
+        for limit, left in (2 * LIMIT, HALF + HALF // 144), (LIMIT // 2, HALF // 2 - (HALF - HALF // 144) // 2):
             self.assertEqual(broken([before, (IN_FORCE, left, limit)], limit, version=7), [])
             self.assertEqual(broken([before, (IN_FORCE, left + 1, limit)], limit, version=7), ["fee_limit"])
 

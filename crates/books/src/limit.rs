@@ -60,15 +60,18 @@ impl Limit {
 
     /// What a payout has that keeps to `daily_fee_limit`, if earlier ones have posted `rules`.
     ///
-    /// No more is carried over than the new buckets hold, since a lower limit could take years to drain the old ones.
+    /// A lower limit takes over the same share of itself as is in use of the old one. It is then restored at its own pace even while it is
+    /// not posted, which the payout that posts it may have to wait for.
     #[must_use]
     pub(crate) fn under(self, daily_fee_limit: Sats, rules: Rules) -> Self {
         let capacity = Sats(daily_fee_limit.0 / 2);
         if capacity == self.capacity {
             return self;
         }
-        let carried =
-            |used: Sats| if rules.carries_fee_limit_over() { used.min(capacity) } else { Sats::ZERO };
+        let kept = if rules.carries_fee_limit_over() { capacity.min(self.capacity) } else { Sats::ZERO };
+        let carried = |used: Sats| {
+            Sats((u128::from(used.0) * u128::from(kept.0) / u128::from(self.capacity.0.max(1))) as u64)
+        };
         Self { capacity, payouts: carried(self.payouts), fee_outputs: carried(self.fee_outputs), ..self }
     }
 

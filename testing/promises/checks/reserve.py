@@ -1,6 +1,5 @@
 """What the vault holds and owes, and what it spends on fees."""
 
-import math
 from collections.abc import Iterator
 from types import SimpleNamespace
 from typing import Any
@@ -74,12 +73,12 @@ def fee_limit(record):
     vault, for_payouts, for_sweeps, height, users_fees = record.vault, 0, 0, 0, 0
     half, rules = record.elections.limits.at(0) // 2, record.elections.limits.rules_at(0)
     for tx, limit, is_new in _limits(record):
-        leak, half, earned = half * (tx.height - height) // 144, limit // 2, _earned(record, tx)
-        # A new limit takes over as much as its buckets hold, or nothing until a payout has posted version 4.
-        kept = math.inf if not is_new else half if rules >= 4 else 0
+        leak, before, half, earned = half * (tx.height - height) // 144, half, limit // 2, _earned(record, tx)
+        # A higher limit takes over what is in use, and a lower one that share of itself. Neither does until a payout has posted version 4.
+        kept = 0 if is_new and rules < 4 else min(half, before)
         fee_outputs = sum(value for vout, (value, _) in enumerate(tx.outs) if (tx.txid, vout) in vault.fee_outputs)
-        for_payouts = min(kept, max(0, for_payouts - leak)) + _miners_fee(tx) - (earned - users_fees)
-        for_sweeps = min(kept, max(0, for_sweeps - leak - _returned(vault, height, tx.height))) + fee_outputs
+        for_payouts = max(0, for_payouts - leak) * kept // before + _miners_fee(tx) - (earned - users_fees)
+        for_sweeps = max(0, for_sweeps - leak - _returned(vault, height, tx.height)) * kept // before + fee_outputs
         height, users_fees, rules = tx.height, earned, record.elections.limits.rules_at(tx.relies_on)
         for purpose, level in (("payouts", for_payouts), ("sweeps", for_sweeps)):
             if level > half // 2:

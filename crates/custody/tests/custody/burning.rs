@@ -210,7 +210,7 @@ fn devices_that_burn_all_they_can_take_the_daily_limit_and_no_more() {
 
 #[test]
 fn what_devices_have_burnt_still_counts_once_the_limit_is_amended() {
-    for amended in [LIMIT + 1_000, LIMIT / 2] {
+    for amended in [LIMIT + 1_000, LIMIT / 10] {
         let daily_fee_limit = Sats(LIMIT);
         let params = Params { daily_fee_limit, device_change_delay_seconds: 1, ..Params::default() };
         let Params { fee_cap, reserve_target, .. } = params;
@@ -234,6 +234,7 @@ fn what_devices_have_burnt_still_counts_once_the_limit_is_amended() {
         for _ in 0..2 {
             let (left, _) = bench.witness().reserve().fee_limit_left(&bench.chain).unwrap();
             assert!(left < Sats(amended / 8), "{left} of a limit of {amended} may be burnt again");
+            assert!(left > Sats::ZERO, "nothing of a limit of {amended} has been restored");
             bench.save(&[50_000]);
             bench.mine_slowly(2);
         }

@@ -111,8 +111,9 @@ fn limit_in_use(
     // It is counted in 144ths of a satoshi, so that nothing is lost to rounding.
     (0..).map(BasaltHeight).take(blocks).scan(0, move |in_use: &mut i128, height| {
         if let Some(&(new, carries)) = posted.get(&height).filter(|(new, _)| new.0 / 2 != limit.0 / 2) {
-            // All that is in use may be in one bucket, of which a lower limit keeps only as much as its own holds.
-            let kept = if new < limit { (*in_use).min(signed(new) / 2 * BLOCKS_PER_DAY) } else { *in_use };
+            // A lower limit keeps the same share in use, of which each bucket may round a satoshi away.
+            let share = *in_use * (signed(new) / 2) / (signed(limit) / 2).max(1) - 2 * BLOCKS_PER_DAY;
+            let kept = if new < limit { share.max(0) } else { *in_use };
             (limit, *in_use) = (new, if carries { kept } else { 0 });
         }
         let spent = spending.get(&height).copied().unwrap_or(0);
