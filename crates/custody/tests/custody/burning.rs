@@ -229,6 +229,9 @@ fn what_devices_have_burnt_still_counts_once_the_limit_is_amended() {
             &mut bench,
             Amended::Fees(FeeSettings { fee_cap, daily_fee_limit: Sats(amended), reserve_target }),
         );
+        bench.grow(chain::SAVED_DEPTH);
+        bench.network.seal_deep(&mut bench.chain);
+        assert_eq!(bench.chain.params_at(bench.chain.sealed().height).daily_fee_limit, Sats(amended));
 
         // The signers reckon so before a payout has posted the limit, and the books afterwards.
         for _ in 0..2 {
