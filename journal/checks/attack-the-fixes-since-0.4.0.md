@@ -55,13 +55,12 @@ Two more proved true, and are fixed: [the allowance in a halt](../bugs/halted-pa
 
 The wallet and the API:
 
-- Columns headed `Amount Ft`, `Amount zł` or `Amount 1e-3` are paid as BTC if `--amount-column`, `--unit btc` and a matching `--total` all say so. This was seen.
-- At a node that prunes, `--new` may refuse for good a payment like one whose block is gone, and a quiet stream of deposits may end with `pruned`.
-- `cancel-list` refuses a whole file for one unknown row whose reference may have moved.
+- Since followed: columns such as `Amount Ft` [were paid as BTC](../bugs/list-pays-mbtc-as-btc.md#headings-that-no-list-had), which is fixed. A quiet stream [cannot end with `pruned`](../bugs/resumed-stream-misses-a-deposit.md#a-lead-that-was-no-bug).
+- Since followed, by reading: at a node that prunes, [`--new` refuses](../bugs/redeposit-hides-what-it-leaves.md#two-leads-beside-it) a payment like one whose block is gone. And `cancel-list` refuses a whole file for one unknown row whose reference may have moved. Both stay. Cancelling the moved cell would call a row cancelled that is then paid.
 
 Signers and nodes:
 
-- `basalt.signed_blocks` checks no signature on blocks that the older release has already stored, and the check of a burial in stale blocks ignores its starting height.
+- Since followed: `basalt.signed_blocks` [checked no stored block](../bugs/stored-blocks-escape-the-signature.md), which is fixed. The check of a burial in stale blocks demands signatures below that height too. By reading, that can only make a node wait, and it stays.
 - Since followed: two late seatings [failed the audit](../bugs/late-seatings-fail-the-audit.md), and [a forced override](../bugs/forced-as-a-device-returns.md) at the moment when a missing device returned offered nothing. Those are fixed. A device that holds a hidden seating and a seal after it [is still stuck](../twin-seatings.md#what-is-left).
 - Since followed: a pause that 0.4.0 had ended by its date [can return at an upgrade](../bugs/pause-ends-at-a-restart.md#cost).
 - A device that prunes never leaves a longer signed branch, where 0.4.0 did.

@@ -23,9 +23,8 @@ Seen once:
 
 From reading:
 
-- A node that was stopped for over 1,008 blocks may miss unforwarded payments.
+- Since followed: a node that was stopped for over 1,008 blocks [does find unforwarded payments](../bugs/joined-node-denies-a-retired-address.md#tests), unless it prunes or their set no longer guards its keys.
 - A sponsor at a node that has joined and prunes buys nothing for the rest of that day.
-- `redeposit` exits with 0 while it leaves payments that cannot pay a dear forward.
-- `wallet addresses --epoch E --genesis` may accuse an honest node between that set's seating and its handover.
+- Since followed: `redeposit` [exited with 0 while it left payments](../bugs/redeposit-hides-what-it-leaves.md), and `wallet addresses --epoch E --genesis` blamed an honest node. The first is fixed, and the second has other advice.
 - The alerts for an incoming device or amendment may fire for old changes while a wiped node replays.
 - A device that is away for over 3,024 Basalt blocks while seals have stopped may neither catch up nor join with a pruned server.
