@@ -6,6 +6,7 @@
 
 use super::records::words;
 use crate::amount::unit_named;
+use crate::list::is_digits;
 
 /// What may stand in brackets or after "in" without changing the unit.
 const PLAIN: &str = "in net gross total due amount";
@@ -42,7 +43,20 @@ pub(super) fn may_name_a_unit(heading: &str) -> bool {
     !words(heading).iter().all(|it| is_among(PLAIN, it) || is_among(NAMES, it))
 }
 
-/// As in `mbtc`, `amountmsat`, `sek`, `thousands`, `x1000` and `1e-3`.
+/// As in `x100`, `1000s`, `10^3`, and the first words of `1e-3` and `0.001`. A year or the number of a week is none.
+fn is_a_factor(word: &str) -> bool {
+    let number = word.trim_matches('x');
+    let is_marked = number != word && is_digits(number)
+        || word.contains(['^', '×'])
+        || word.contains(|it: char| it.is_numeric() && !it.is_ascii_digit());
+    let has_an_exponent = word.split_once('e').is_some_and(|(head, rest)| {
+        (is_digits(head) || is_digits(rest))
+            && format!("{head}{rest}").trim_matches(|it: char| it.is_ascii_digit() || it == '+').is_empty()
+    });
+    is_marked || has_an_exponent || word == "0" || word.trim_end_matches('s').ends_with("00")
+}
+
+/// As in `mbtc`, `amountmsat`, `sek`, `thousands` and `x1000`.
 fn is_another_unit(word: &str) -> bool {
     let word = ["amountin", "amount"].iter().find_map(|it| word.strip_prefix(it)).unwrap_or(word);
     let word = word.strip_suffix("amount").unwrap_or(word);
@@ -53,6 +67,6 @@ fn is_another_unit(word: &str) -> bool {
     has_a_unit && unit_named(word).is_none()
         || is_among(SCALES, word)
         || is_among(CURRENCIES, word)
-        || word.contains(char::is_numeric)
+        || is_a_factor(word)
         || word.contains(|it: char| ('\u{20a0}'..='\u{20c0}').contains(&it) && it != '₿' || it == '¢')
 }

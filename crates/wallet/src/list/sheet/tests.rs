@@ -442,6 +442,9 @@ fn neither_a_flag_nor_another_column_overrules_the_unit_in_the_heading_of_the_am
         "Amount zł",
         "Amount 1e-3",
         "BTC 1e-3",
+        "BTC 10^3",
+        "BTC x10",
+        "0.001 BTC",
         "Betrag Kč",
         "Сумма руб",
         "金额元",
@@ -462,7 +465,14 @@ fn a_heading_that_the_wallet_does_not_know_is_paid_if_it_or_each_cell_names_the_
     let read = |heading: &str, cell: &str| {
         (format!("reference,address,{heading}\na,@,{cell}"), format!("--amount-column={heading}"))
     };
-    for (file, flags) in [read("Zu zahlen (BTC)", "2.5"), read("Zu zahlen", "2.5 BTC")] {
+    for (file, flags) in [
+        read("Zu zahlen (BTC)", "2.5"),
+        read("Zu zahlen", "2.5 BTC"),
+        read("Q1 payout (BTC)", "2.5"),
+        read("Amount 2027 (BTC)", "2.5"),
+        read("Amount1 (sat)", "250000000"),
+        read("Week 12", "2.5 BTC"),
+    ] {
         assert_amounts(&file, &flags, &[250_000_000]);
     }
     let (file, flags) = read("Zu zahlen", "2.5");
