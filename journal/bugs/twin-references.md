@@ -66,3 +66,9 @@ For a date that has become `46390`, the whole search would read all blocks for e
 **What is left.** A date in another language or layout, such as `Okt-15`, is not asked for. Nor is a spelling such as `PayPal-7` from before version 4, of which a node that has pruned keeps only a hash. `nor_is_a_date_in_an_unusual_spelling` and `nor_is_an_unusual_spelling_from_before_version_4` are expected to fail.
 
 `a_date_that_has_become_a_plain_number_is_not_paid_again_by_a_run_without_the_flag` and `neither_one_list_nor_a_signed_file_pays_two_spellings_of_a_reference` failed before these fixes.
+
+## A list that could not be finished
+
+An independent test of these fixes paid one recipient the same amount on `2027-01-01` and `2027-01-27`. Once the first row was saved, every rerun took the second for its rewritten copy, and paid nothing. A reference that the list still has was meant to be exempt, but the search was given only the open rows. `pay` had done that since the search by terms came, and the new check had brought it to `submit`.
+
+The search now gets all of a list's references. `submit` compares only spellings, since no spreadsheet rewrites a signed file. `a_half_paid_list_of_dates_is_finished_although_its_rows_look_like_each_others_copies` shows both.

@@ -217,6 +217,20 @@ async fn nor_is_a_date_in_an_unusual_spelling() {
 }
 
 #[tokio::test]
+async fn a_half_paid_list_of_dates_is_finished_although_its_rows_look_like_each_others_copies() {
+    let network = Network::running().await;
+    write_list(&network, ["2027-01-01"]);
+    wallet(&network, "pay list.csv --total=# --yes --wait --exact-references").await.unwrap();
+    write_list(&network, ["2027-01-01", "2027-01-27"]);
+
+    wallet(&network, "prepare list.csv --total=# --exact-references --out unsigned.json").await.unwrap();
+    wallet(&network, "sign unsigned.json --out signed.json --yes").await.unwrap();
+    wallet(&network, "submit signed.json --wait").await.unwrap();
+
+    assert_eq!(withdrawals_made(&network).await, 2);
+}
+
+#[tokio::test]
 async fn neither_one_list_nor_a_signed_file_pays_two_spellings_of_a_reference() {
     let network = Network::running().await;
     write_list(&network, ["Inv-70", "inv-70", "0071", "71"]);

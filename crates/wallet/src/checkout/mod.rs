@@ -127,11 +127,11 @@ impl Wallet {
         &self,
         records: &Records,
         rows: &[Row<'_>],
-        source: Source,
+        list: (Source, &BTreeSet<String>),
         fees: Fees,
         mut problems: Problems,
     ) -> anyhow::Result<Bill> {
-        self.rule_out_twins(records, rows, source, &mut problems).await?;
+        self.rule_out_twins(records, rows, list, &mut problems).await?;
         self.rule_out_the_own_account(records, rows, &mut problems).await?;
         self.rule_out_vaults(rows, &mut problems).await?;
         problems.into_result()?;
@@ -175,7 +175,8 @@ impl Wallet {
         fees: Fees,
     ) -> anyhow::Result<Checked> {
         let is_recorded = stage_of(&row, records) == Stage::Recorded;
-        let mut bill = self.check(records, &[row], Source::CommandLine, fees, Problems::default()).await?;
+        let list = (Source::CommandLine, &BTreeSet::new());
+        let mut bill = self.check(records, &[row], list, fees, Problems::default()).await?;
         let checked = bill.rows.remove(0)?;
         if !is_recorded {
             eprintln!("  {}", Quotes::default().spend(self, &checked.action).await?);

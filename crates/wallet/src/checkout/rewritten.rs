@@ -69,7 +69,7 @@ pub(super) fn may_be_a_copy(new: &str, source: Source) -> bool {
     let is_cut = |(_, rest): (_, &str)| !rest.is_empty() && rest.bytes().all(|it| it == b'0');
     let is_round = || new.ends_with("000") || new.split_at_checked(DIGITS_KEPT).is_some_and(is_cut);
     match source {
-        Source::CommandLine => false,
+        Source::CommandLine | Source::SignedFile => false,
         _ if !is_digits(new) => could_rewrite(new),
         Source::File => false,
         Source::ExactFile => !new.starts_with('0') && (is_a_day_number(new) || is_round()),

@@ -49,6 +49,8 @@ pub(crate) enum Source {
     File,
     /// A file whose new references may have any spelling.
     ExactFile,
+    /// No spreadsheet rewrites that, and it may lack the rows that were saved when it was prepared.
+    SignedFile,
 }
 
 /// The recipient and the amount.
@@ -139,11 +141,12 @@ fn rule_out_twins_among(rows: &[Row], new: &[(&Row, String)], problems: &mut Pro
 }
 
 impl Wallet {
+    /// `listed` has all the references of the rows' list, also those that are saved.
     pub(crate) async fn rule_out_twins(
         &self,
         records: &Records,
         rows: &[Row<'_>],
-        source: Source,
+        (source, listed): (Source, &BTreeSet<String>),
         problems: &mut Problems,
     ) -> anyhow::Result<()> {
         let faulty = problems.lines();
@@ -182,8 +185,8 @@ impl Wallet {
         let by_name = BTreeMap::from_iter(used.iter().map(|it| (plain(&it.0), &it.0)));
         let names = BTreeSet::from_iter(used.iter().map(|it| &it.0));
         // One that the list still has was not rewritten.
-        let listed = BTreeSet::from_iter(rows.iter().map(|it| it.reference.to_string()));
         let values = used.iter().filter(|it| could_rewrite(&it.0) && !listed.contains(&it.0));
+        let values = values.filter(|_| source != Source::SignedFile);
         let mut by_terms = BTreeMap::<_, Vec<_>>::new();
         values.filter(|it| it.1.0.is_some()).for_each(|it| by_terms.entry(&it.1).or_default().push(&it.0));
 
@@ -251,7 +254,7 @@ impl Wallet {
         let spellings = || references.iter().flat_map(names);
         let pages = spellings().count() / SPELLINGS_PER_PAGE;
         let (pages, limit) = match source {
-            Source::CommandLine => (1, NEWEST_FOR_ONE),
+            Source::CommandLine | Source::SignedFile => (1, NEWEST_FOR_ONE),
             _ if references.iter().any(|it| may_be_a_copy(it, source)) => (usize::MAX, MAX_PAGE),
             _ => (pages.max(1), MAX_PAGE),
         };

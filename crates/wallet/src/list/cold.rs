@@ -1,6 +1,6 @@
 //! Paying from a key that is never online: one wallet prepares a file, another signs it, and anyone submits the result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -234,7 +234,7 @@ impl Wallet {
         let mut problems = self.survey(&records, &mut payments).await?;
         // Another spelling may have been paid since `prepare` made its fuller search.
         let rows = Vec::from_iter(payments.iter().filter(|it| it.is_open()).map(Payment::row));
-        self.rule_out_twins(&records, &rows, Source::CommandLine, &mut problems).await?;
+        self.rule_out_twins(&records, &rows, (Source::SignedFile, &BTreeSet::new()), &mut problems).await?;
         problems.into_result()?;
         let funds = self.funds(&records, payments.iter().map(|it| (&it.reference, it.id))).await?;
         let unpaid = payments.iter().filter(|it| it.needs_funds() && it.action.is_payment());

@@ -1,5 +1,7 @@
 //! Learning where each row of a list stands, and having the open ones [checked](crate::checkout).
 
+use std::collections::BTreeSet;
+
 use api::{ErrorCode, MAX_PAGE};
 use chain::Action;
 use primitives::Sats;
@@ -32,6 +34,10 @@ fn used_long_ago(Payment { reference, .. }: &Payment) -> api::Error {
     api::Error { what_to_do: what_to_do.into(), ..api::Error::new(ErrorCode::Pruned, message) }
 }
 
+fn references_of(payments: &[Payment]) -> BTreeSet<String> {
+    payments.iter().map(|it| it.reference.to_string()).collect()
+}
+
 impl Wallet {
     /// Finds which rows are paid already, prices the rest, and shows the owner the totals.
     pub(super) async fn plan(
@@ -55,7 +61,7 @@ impl Wallet {
         };
         let rows = Vec::from_iter(payments.iter().filter(|it| it.is_open()).map(Payment::row));
         let Bill { rows, fees, most_fees, funds } =
-            self.check(records, &rows, source, fees, problems).await?;
+            self.check(records, &rows, (source, &references_of(&payments)), fees, problems).await?;
         for (payment, row) in payments.iter_mut().filter(|it| it.is_open()).zip(rows) {
             match row {
                 Ok(checked) => payment.checked = Some(checked),
@@ -88,7 +94,8 @@ impl Wallet {
         let problems = self.survey(records, payments).await?;
         let is_due = |it: &Payment| it.is_open() && it.checked.is_some();
         let rows = Vec::from_iter(payments.iter().filter(|it| is_due(it)).map(Payment::row));
-        let bill = self.check(records, &rows, Source::File, fees, problems).await?;
+        let bill =
+            self.check(records, &rows, (Source::File, &references_of(payments)), fees, problems).await?;
         for (payment, row) in payments.iter_mut().filter(|it| is_due(it)).zip(bill.rows) {
             if let Err(refusal) = row {
                 (payment.checked, payment.refusal) = (None, Some(refusal));
