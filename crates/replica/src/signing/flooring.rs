@@ -179,13 +179,26 @@ impl Flooring {
         self.offered = signer.offer_floor(chain, voter.best_floor(&world, |it| is_fit(&self.muster, it)));
         let own = keys.device().zip(signer.footing(chain, Digest([0; 32])));
         let Some((seat, own)) = own.filter(|_| self.offered.is_some()) else { return self.muster.rest() };
-        if !self.muster.is_due(chain, &own, &roll, now.steady) {
-            return;
-        }
-        let is_agreed = |it| self.muster.is_offered(chain, seat, &roll, it) && is_fit(&self.muster, it);
-        let floor = voter.best_floor(&world, is_agreed).inspect(|&floor| signer.take_floor(chain, floor));
+        let agreed = |muster: &Muster, since| {
+            voter.best_floor(&world, |it| {
+                muster.is_offered(chain, seat, &roll, it, since) && is_fit(muster, it)
+            })
+        };
+        let is_due = self.muster.is_due(chain, &own, &roll, now.steady);
+        let lately = is_due.then(|| agreed(&self.muster, Millis::ZERO)).flatten();
+        let offered_since = self.muster.note_offer(lately.is_some(), now.steady);
+        // An answer counts for 2 s, and its device may have died since. A first floor costs too much to rest on that.
+        let floor = if own.floor.is_some() {
+            lately
+        } else {
+            offered_since.and_then(|since| agreed(&self.muster, since))
+        };
+        floor.into_iter().for_each(|floor| signer.take_floor(chain, floor));
         // The others offer and take the same floor at about the same time.
-        if floor.is_some() || before != self.offered {
+        if floor.is_some()
+            || (is_due && before != self.offered)
+            || (lately.is_some() && offered_since.is_none())
+        {
             self.ask_at = now.steady;
         }
     }

@@ -3,7 +3,7 @@
 //! A device with a floor is no witness and gives no word, and only a seal frees it. So it takes one only if that seal is within reach, and
 //! if nothing cheaper will do:
 //!
-//! - A quorum offers the very same block, and each of them is permitted to take it.
+//! - A quorum offers the very same block, and each of them is permitted to take it. They say so once more before it takes its first.
 //! - Too few devices can vote to bring the others back, or they have had their time and failed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,6 +29,8 @@ pub(crate) struct Muster {
     offers: BTreeMap<u8, VecDeque<Offer>>,
     /// Since when a quorum has answered while seals have stopped.
     needed_since: Option<Millis>,
+    /// Since when a floor has been due, and a quorum has seemed to offer one.
+    offered_since: Option<Millis>,
     attempt: Option<Attempt>,
     /// The other devices that run, by seat, and since when they have.
     running: BTreeMap<u8, Millis>,
@@ -89,7 +91,14 @@ impl Muster {
 
     /// This device has no block to offer, or no reason to.
     pub(crate) fn rest(&mut self) {
-        self.needed_since = None;
+        (self.needed_since, self.offered_since) = (None, None);
+    }
+
+    /// Notes whether a floor is due and [offered](Self::is_offered). Returns since when that has been so, unless it is news.
+    pub(crate) fn note_offer(&mut self, is_offered: bool, now: Millis) -> Option<Millis> {
+        let before = self.offered_since.filter(|_| is_offered);
+        self.offered_since = is_offered.then(|| before.unwrap_or(now));
+        before
     }
 
     /// Forgets what is old, and notes what has become of this device's `floor`.
@@ -150,15 +159,23 @@ impl Muster {
     }
 
     /// Whether the rest of a quorum have lately offered `block`, and have heard this device, in the seat `own`, offer it. One whose
-    /// messages arrive late, or never, would otherwise take a floor alone.
+    /// messages arrive late, or never, would otherwise take a floor alone. Only answers to questions that have left `since` then count.
     ///
     /// A device of release 0.4.0 answers without an offer. It counts for any block, unless it has lost Basalt.
-    pub(crate) fn is_offered(&self, chain: &Chain, own: u8, roll: &Roll, block: BlockId) -> bool {
+    pub(crate) fn is_offered(
+        &self,
+        chain: &Chain,
+        own: u8,
+        roll: &Roll,
+        block: BlockId,
+        since: Millis,
+    ) -> bool {
         let offer_of = |seat| Some(self.offers.get(seat)?.iter().find(|it| it.block == block));
         let Some(own) = offer_of(&own).flatten() else { return false };
         let others = roll.answers.iter().filter(|(seat, reply)| {
             let offers = offer_of(*seat).map_or(!roll.without_basalt.contains(seat), |it| it.is_some());
-            reply.footing.floor == Some(block) || (offers && reply.asked_at >= own.first_at)
+            reply.asked_at >= since
+                && (reply.footing.floor == Some(block) || (offers && reply.asked_at >= own.first_at))
         });
         others.count() + 1 >= chain.federation().threshold()
     }

@@ -49,6 +49,29 @@ fn devices_that_can_bring_a_booted_one_back_take_no_floor_and_nodes_answer_altho
     expect_another_seal(cluster, &hosts(0..4));
 }
 
+/// When the stopped witness is missed, the last answers of the seven that have failed again are a second old.
+#[test]
+fn warm_devices_take_no_floor_on_the_offers_of_devices_that_have_died_since() {
+    let cluster = &mut network(FederationSize::FIFTEEN).cluster;
+    let (witness, booted) = (HostId(7), hosts(8..15));
+    lose_between_seals(cluster, &booted);
+    cluster.run_for(seconds(10));
+    start(cluster, booted.clone());
+    let are_witnesses = |it: &Cluster| hosts(0..8).into_iter().all(|host| floor(it, host).is_none());
+    run_while(cluster, seconds(5), are_witnesses);
+    assert!(booted.iter().all(|&host| absence(cluster, host).unwrap().is_vouched));
+
+    cluster.crash(witness);
+    cluster.run_for(seconds(1));
+    booted.iter().for_each(|&host| cluster.reboot(host));
+    cluster.run_for(seconds(3));
+
+    assert!(are_witnesses(cluster), "a floor has no quorum");
+    cluster.run_without_vouching(cluster.producers());
+    start(cluster, hosts(7..15));
+    expect_another_seal(cluster, &hosts(0..15));
+}
+
 #[test]
 fn a_device_without_basalt_makes_up_no_quorum_for_a_recovery_seal_however_long_that_lasts() {
     for lost in [hosts(3..5), hosts([1, 3, 4])] {
