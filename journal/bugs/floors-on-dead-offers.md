@@ -20,7 +20,7 @@ A recovery seal takes one more round trip among the devices.
 
 ## What stays
 
-A quorum can still fail between its last answer and its votes, which is about two round trips. No rule avoids that, since a device must be bound before the others sign.
+A quorum can still fail between its last answer and its votes, which is about two round trips. A device must be bound before the others sign, so a cure would have witnesses hand their floors on. We have not modelled that. `warm_devices_bring_the_others_back_although_they_have_taken_floors` is expected to fail.
 
 ## Tests
 

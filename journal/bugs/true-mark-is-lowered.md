@@ -18,7 +18,7 @@ On such a network a device now keeps a mark that is under six blocks ahead, as i
 
 ## Cost
 
-A device that has left a false signed branch can wait for up to five Basalt blocks.
+A device that has left a false signed branch can wait for up to five Basalt blocks, although eight witnesses answer it. An independent test saw that on real processes, and saw it return.
 
 ## What stays
 
@@ -26,4 +26,4 @@ A mark that is further ahead, or on a network whose blocks prove nothing, is sti
 
 ## Tests
 
-`where_blocks_are_signed_it_waits_for_a_mark_that_is_under_six_blocks_ahead` fails without the fix.
+`where_blocks_are_signed_it_waits_for_a_mark_that_is_under_six_blocks_ahead` fails without the fix. `a_device_waits_for_its_basalt_mark_although_eight_witnesses_are_below_it` is expected to fail.

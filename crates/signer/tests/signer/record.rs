@@ -139,23 +139,31 @@ fn a_device_lowers_its_basalt_mark_only_once_eight_witnesses_are_below_it() {
     assert_eq!(bench.word(), Some(Assurance::Full));
 }
 
+/// It lowers its mark instead, so that a false branch does not keep it out until its operator comes.
+#[test]
+#[should_panic(expected = "it goes on below the height that it has stated")]
+fn a_device_waits_for_its_basalt_mark_although_eight_witnesses_are_below_it() {
+    assert_eq!(word_below_a_signed_mark(10), None, "it goes on below the height that it has stated");
+}
+
+/// The word of a device that has stated the height `mark` where blocks are signed, once it and all the others are at height 4.
+fn word_below_a_signed_mark(mark: u32) -> Option<Assurance> {
+    let mut genesis = Genesis { version: CHAIN_VERSION, ..Setup::default().genesis() };
+    genesis.extensions.basalt_block_key = Some(device(20).key());
+    let mut bench = Bench::warm_on(Network::with(genesis));
+    bench.basalt.height = BasaltHeight(mark);
+    assert_eq!(bench.word(), Some(Assurance::Full));
+    bench.basalt.height = BasaltHeight(4);
+    bench.restart();
+    bench.outwait_old_words();
+    bench.hear(1..=14, &bench.witness());
+    bench.word()
+}
+
 /// No server can make up a signed block. One that is further ahead may be of another Basalt with the same key.
 #[test]
 fn where_blocks_are_signed_it_waits_for_a_mark_that_is_under_six_blocks_ahead() {
-    let mut genesis = Genesis { version: CHAIN_VERSION, ..Setup::default().genesis() };
-    genesis.extensions.basalt_block_key = Some(device(20).key());
-    for (mark, word) in [(9, None), (10, Some(Assurance::Full))] {
-        let mut bench = Bench::warm_on(Network::with(genesis.clone()));
-        bench.basalt.height = BasaltHeight(mark);
-        assert_eq!(bench.word(), Some(Assurance::Full));
-        bench.basalt.height = BasaltHeight(4);
-        bench.restart();
-        bench.outwait_old_words();
-
-        bench.hear(1..=14, &bench.witness());
-
-        assert_eq!(bench.word(), word);
-    }
+    assert_eq!(word_below_a_signed_mark(9), None);
 }
 
 #[test]

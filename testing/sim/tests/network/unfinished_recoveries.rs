@@ -49,27 +49,55 @@ fn devices_that_can_bring_a_booted_one_back_take_no_floor_and_nodes_answer_altho
     expect_another_seal(cluster, &hosts(0..4));
 }
 
-/// When the stopped witness is missed, the last answers of the seven that have failed again are a second old.
+fn floors_among_the_first_eight(cluster: &Cluster) -> usize {
+    hosts(0..8).into_iter().filter_map(|host| floor(cluster, host)).count()
+}
+
+/// Seven devices have rebooted and offer a floor, when the process of one of their eight witnesses stops.
+fn stop_a_needed_witness() -> Cluster {
+    let mut cluster = network(FederationSize::FIFTEEN).cluster;
+    lose_between_seals(&mut cluster, &hosts(8..15));
+    cluster.run_for(seconds(10));
+    start(&mut cluster, hosts(8..15));
+    run_while(&mut cluster, seconds(5), |it| floors_among_the_first_eight(it) == 0);
+    assert!(hosts(8..15).into_iter().all(|host| absence(&cluster, host).unwrap().is_vouched));
+    cluster.crash(HostId(7));
+    cluster
+}
+
+/// The seven lose power again, and then everybody returns but the members' vouch.
+fn do_seals_resume_after_a_second_cut(cluster: &mut Cluster) -> bool {
+    hosts(8..15).into_iter().for_each(|host| cluster.reboot(host));
+    cluster.run_for(seconds(3));
+    cluster.count_all_recovery_votes();
+    cluster.run_without_vouching(cluster.producers());
+    let before = chain(cluster, FIRST).last_seal_number();
+    start(cluster, hosts(7..15));
+    (0..45).any(|_| {
+        cluster.run_for(seconds(1));
+        chain(cluster, FIRST).last_seal_number() > before
+    })
+}
+
+/// When the stopped witness is missed, the last answers of the seven are a second old.
 #[test]
 fn warm_devices_take_no_floor_on_the_offers_of_devices_that_have_died_since() {
-    let cluster = &mut network(FederationSize::FIFTEEN).cluster;
-    let (witness, booted) = (HostId(7), hosts(8..15));
-    lose_between_seals(cluster, &booted);
-    cluster.run_for(seconds(10));
-    start(cluster, booted.clone());
-    let are_witnesses = |it: &Cluster| hosts(0..8).into_iter().all(|host| floor(it, host).is_none());
-    run_while(cluster, seconds(5), are_witnesses);
-    assert!(booted.iter().all(|&host| absence(cluster, host).unwrap().is_vouched));
-
-    cluster.crash(witness);
+    let cluster = &mut stop_a_needed_witness();
     cluster.run_for(seconds(1));
-    booted.iter().for_each(|&host| cluster.reboot(host));
-    cluster.run_for(seconds(3));
 
-    assert!(are_witnesses(cluster), "a floor has no quorum");
-    cluster.run_without_vouching(cluster.producers());
-    start(cluster, hosts(7..15));
+    assert!(do_seals_resume_after_a_second_cut(cluster), "they have floors with no quorum");
     expect_another_seal(cluster, &hosts(0..15));
+}
+
+/// The seven fail between their last answers and their votes.
+#[test]
+#[should_panic(expected = "seals wait for operators")]
+fn warm_devices_bring_the_others_back_although_they_have_taken_floors() {
+    let cluster = &mut stop_a_needed_witness();
+    hosts(8..15).into_iter().for_each(|host| cluster.withhold_recovery_votes(host));
+    run_until(cluster, |it| floors_among_the_first_eight(it) == 7);
+
+    assert!(do_seals_resume_after_a_second_cut(cluster), "seals wait for operators");
 }
 
 #[test]
