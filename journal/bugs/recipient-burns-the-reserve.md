@@ -22,20 +22,27 @@ A payout bid 2% over the estimate. Any larger rise left it under the market, and
 
 ## Fix
 
-Each node notes when it sees a payout replaced whose descendants paid for more than 2,500 vB at the market's rate. It is the lead that large payouts already take in a rising market, so the ceiling and the devices' thrift needed no change. A device that signs the eviction has seen the pin, since it would otherwise call the fee wasteful.
+Each node notes when it sees a pinned payout replaced by one that draws on more than the least allowance. The lead is the one that large payouts already take in a rising market, but it may cost only 500 vB, so it shrinks for payouts that are expected to pass 2,500 vB. At the usual load it is about a tenth. A device that signs the eviction has seen the pin, since it would otherwise call the fee wasteful.
 
 Devices of release 0.4.0 would refuse the lead, so it waits for version 4 of the rules.
 
 ## What it costs
 
-For a day after such an eviction, payouts pay 18% more, and hostile devices may ask for as much. At the usual load that is the price of about 90,000 vB, against up to 3,600,000 for a day of pins.
+For a day after such an eviction, payouts pay up to 18% more, and hostile devices may ask for as much. That is the price of about 500 vB a block at most, against 25,000 for pins. A payout that leads also bears a smaller fall of the market before nothing more can join it. By the band, one of 12,600 vB bears 27% in place of 29%.
 
 A restart forgets the pin. That device then refuses the lead, and the coordinator goes without the device, or else without the lead until the next block.
 
+## What we got wrong
+
+The first fix cut the loss of the same test on real processes from 7.47 BTC to 0.27, of which 0.2 was the first pin. But a second independent test showed two faults in it.
+
+- It counted any replacement of a pinned payout, also one whose new withdrawals paid for the child anyway. So a stranger got the 18% for nothing, which is what we had rejected another option for.
+- It led by a fifth at any size. A payout of 400 withdrawals could then not be replaced after the market fell by a fifth, and 50 later ones missed the block. A lead of 1,000 vB still did that after a fall of a quarter.
+
 ## What is left
 
-The recipient still gets one pin a day evicted, one more for each rise of over a fifth while its payout is pending, and any number of under 2,500 vB.
+The recipient still gets one pin a day evicted, one more for each rise beyond the lead while its payout is pending, and any number that the least allowance covers. In a burst the lead is only a few percent. That test's own verdict stays negative, since it allows less than the first pin costs.
 
 ## Tests
 
-`a_recipient_who_pins_every_payout_gets_one_pin_evicted_while_the_market_only_wobbles` in `custody/pins.rs`. `devices_that_have_forgotten_that_pin_keep_no_withdrawal_from_the_next_block` guards the cost, and `nor_does_it_get_more_evicted_if_the_market_rises_by_a_third_each_time` is expected to fail.
+`a_recipient_who_pins_every_payout_gets_one_pin_evicted_while_the_market_only_wobbles` in `custody/pins.rs`. `devices_that_have_forgotten_that_pin_keep_no_withdrawal_from_the_next_block` guards the cost, `a_pin_that_new_withdrawals_evict_at_no_cost_…` and `bidding_ahead_of_pins_leaves_a_large_payout_room_…` show the two faults, and `nor_does_it_get_more_evicted_if_the_market_rises_by_a_third_each_time` is expected to fail.

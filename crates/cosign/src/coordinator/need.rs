@@ -33,7 +33,9 @@ pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend:
     let (params, size, highest) = (&view.params(), spend.size, mempool.highest_urgent);
     let expected = bid::expected_size(view, relies_on, size);
     let replaceable = bid::replaceable(mempool, expected);
-    let ahead = bid::ahead_of_market(view, mempool, expected).unwrap_or_default();
+    // Its coordinator may expect fewer withdrawals than we do.
+    let ahead = bid::ahead_of_market(view, mempool, expected).max(bid::ahead_of_pins(view, mempool, size));
+    let ahead = ahead.unwrap_or_default();
     let ahead = ahead.scaled(33, 32).min(replaceable).max(ahead);
     let bid = bid::payout_rate(mempool).scaled(33, 32).max(ahead).fee_for(size);
     let ceiling = bid::ceiling(view, mempool, relies_on, size).scaled(65, 64).min(replaceable);

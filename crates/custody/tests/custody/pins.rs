@@ -218,8 +218,40 @@ fn a_recipient_who_pins_every_payout_gets_one_pin_evicted_while_the_market_only_
     bench.set_market(100);
     bench.mine(144);
     bench.save(&[COIN]);
-    let payout = bench.ledger.mempool().cluster(newest_payment(&bench).txid)[0];
-    assert!(payout.fee.to_sat() < 103 * payout.vbytes, "payouts still bid ahead a day later");
+    assert_eq!(pending_rate(&bench), 102, "payouts still bid ahead a day later");
+}
+
+/// The fee rate of the pending payout, in sat/vB.
+fn pending_rate(bench: &Bench) -> u64 {
+    let payout = bench.ledger.mempool().cluster(newest_payment(bench).txid)[0];
+    payout.fee.to_sat() / payout.vbytes
+}
+
+#[test]
+fn a_pin_that_new_withdrawals_evict_at_no_cost_to_the_reserve_raises_no_later_bid() {
+    let mut bench = newest_vault();
+    bench.save(&[COIN]);
+    pin(&mut bench, 264_000);
+    bench.run(Millis(600));
+    bench.save(&[60_000; 120]);
+    assert_eq!(blocks_until_paid(&mut bench), 1);
+
+    bench.save(&[COIN]);
+    assert_eq!(pending_rate(&bench), 102);
+}
+
+#[test]
+fn bidding_ahead_of_pins_leaves_a_large_payout_room_to_grow_after_the_market_falls_by_a_quarter() {
+    let mut bench = newest_vault();
+    costs_of_repeated_pins(&mut bench, 110);
+    bench.set_market(100);
+    bench.save(&[60_000; 290]);
+    assert!(pending_rate(&bench) > 102);
+
+    bench.set_market(75);
+    bench.save(&[60_000; 50]);
+
+    assert_eq!(blocks_until_paid(&mut bench), 1);
 }
 
 #[test]

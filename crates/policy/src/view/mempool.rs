@@ -12,7 +12,7 @@ use books::undone::UndonePayouts;
 use primitives::{BasaltHeight, Epoch, FeeRate};
 use store::Store;
 
-use crate::fees::LEAST_ALLOWANCE;
+use crate::fees;
 
 /// An estimate expires once a poll has failed this many Basalt blocks after it, or none has come by the next. Each block makes a node poll.
 const ESTIMATE_LASTS_BLOCKS: u32 = 2;
@@ -57,7 +57,7 @@ pub struct Mempool {
     spends: Option<Spends>,
     /// The last estimate at each recent height, which is the one that the next block was mined at.
     estimates: BTreeMap<BasaltHeight, Estimate>,
-    /// When a payout last paid for more of a pin than any payout may.
+    /// When the reserve last paid for more of a pin than any payout may.
     large_pin_evicted_at: Option<BasaltHeight>,
 }
 
@@ -228,11 +228,9 @@ impl Mempool {
             let old = old.filter(|old| old.tx.txid == new.tx.txid || !is_left_to_lie(old, market));
             match self.spends.take().filter(|spends| spends.baton == baton).zip(old) {
                 Some((spends, old)) => {
-                    let pin = old.with_descendants.fee.saturating_sub(old.own.fee);
-                    if old.tx.txid != new.tx.txid
-                        && spends.is_pinned(old)
-                        && pin > market.fee_for(LEAST_ALLOWANCE)
-                    {
+                    let ordinary =
+                        fees::most_fee(market.max(old.own.rate()), new.own.size, fees::LEAST_ALLOWANCE);
+                    if spends.is_pinned(old) && new.own.fee > ordinary {
                         self.large_pin_evicted_at = Some(new.entered);
                     }
                     let left_out = if old.entered < new.entered { offered(old) } else { spends.left_out };
