@@ -19,6 +19,8 @@ A script that audits during an emergency must allow for 5. The JSON keeps `"pass
 
 Whoever could write to the audit's folder could hide a fault from every later audit. We thought of a MAC, but its key would lie in a file of the same user, so it would be as safe as that file's permissions. The audit now checks those: the folder and all above it, by the rule that a signer applies to its settings. If another user can change one, it warns, and starts from genesis in a private folder. The user and root can still change it, as they can the program.
 
+An independent test of this fix found that under a umask of 0 the audit refused its own temporary folder, which is now made private (`an_audit_without_a_cache_works_under_any_umask`). It also noted that a folder which was open is trusted again once it is closed. Nothing can mark it, since the other user could remove the mark, so the warning says to name a new one.
+
 ## Deposits
 
 The runbook's table said "no deposit was stolen". The audit follows every address that a sealed block records, and the wallet now gives out no other by default. It has checked a memo's epoch since before 0.4.0 (`a_forward_that_names_another_set_than_that_of_the_address_is_found`). An address that no block records is a random Taproot key to anyone but its owner, so [no outsider's audit can see its theft](34-audit-passes-thefts.md#what-no-audit-can-see). The table now says so.

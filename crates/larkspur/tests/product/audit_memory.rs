@@ -9,7 +9,7 @@ use api::ErrorCode;
 use serde_json::{Value, json};
 
 use crate::audit::{audit_at, in_its_first_epoch, verdict_at};
-use crate::network::Network;
+use crate::network::{Network, until};
 use crate::proxy;
 
 /// Passes an audit, and returns the lowest Larkspur block that it asked for, and what it printed.
@@ -83,6 +83,24 @@ async fn an_audit_does_not_go_on_from_a_memory_that_another_user_can_change_or_r
         fs::set_permissions(&open, fs::Permissions::from_mode(0o700)).unwrap();
     }
     assert!(lowest_block_read(&network).await.0 > 1);
+}
+
+#[tokio::test]
+async fn an_audit_without_a_cache_works_under_any_umask() {
+    let network = in_its_first_epoch().await;
+    network.write("cache", "a file, in which no folder can be made");
+    let audit = async || {
+        let plain = network.command(&["audit", "--genesis", "genesis.json"]);
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", "umask 0; exec \"$@\"", "sh"]).arg(plain.get_program()).args(plain.get_args());
+        shell.envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        shell.current_dir(plain.get_current_dir().unwrap());
+        let (passes, text) = network.output(shell).await;
+        assert!(!text.contains("another user"), "{text}");
+        passes.then_some(text)
+    };
+
+    assert!(until("the audit passes", audit).await.contains("keeps nothing for the next"));
 }
 
 #[tokio::test]

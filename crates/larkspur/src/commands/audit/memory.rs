@@ -3,7 +3,7 @@
 //! All of it follows from the two chains. So whatever is wrong with it, the audit empties it and starts from genesis. Whoever can write
 //! there can hide a fault, so the audit uses no folder that another user can change.
 
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{env, fs};
@@ -15,7 +15,7 @@ use store::{SharedStore, Store, StoreError};
 use tempfile::TempDir;
 
 #[derive(Debug, thiserror::Error)]
-#[error("another user can change {}, and so could hide a fault", .0.display())]
+#[error("another user can change {}, and may have hidden a fault there; name a new, private folder with --memory", .0.display())]
 struct Exposed(PathBuf);
 
 /// The folder is locked while this lives.
@@ -41,7 +41,9 @@ impl Memory {
                 return Err(error);
             }
             eprintln!("warning: {error:#}. This audit starts from genesis, and keeps nothing for the next.");
-            let temporary = TempDir::new().context("making a temporary folder")?;
+            let private = fs::Permissions::from_mode(0o700);
+            let temporary = tempfile::Builder::new().permissions(private).tempdir();
+            let temporary = temporary.context("making a temporary folder")?;
             under(temporary.path()).map(|memory| Self { temporary: Some(temporary), ..memory })
         })
     }
