@@ -26,4 +26,4 @@ A joiner needs all of Basalt's blocks since the snapshot, and keeps the headers 
 
 Such a proof had the same bound, though its file and its check have none. Sending all 80,000 headers at once would have made one call cost the node 27 MB, for anyone who asks. So the route takes `from` and gives pages of 12,000. A client that does not ask for pages is refused as before, since an older wallet would call a part of a proof false.
 
-The wallet takes up to a million headers. `the_headers_may_come_in_pages_as_in_an_emergency` is its side, with a proxy that cuts a real proof in two. No test runs a real emergency of that length.
+The wallet takes up to a million headers. At first it did not bound their size, and an independent test made it hold a gigabyte, so it now stops at a page that it cannot decode. `the_headers_may_come_in_pages_as_in_an_emergency` is its side, with a proxy that cuts a real proof in two. No test runs a real emergency of that length.

@@ -63,7 +63,7 @@ For a date that has become `46390`, the whole search would read all blocks for e
 
 **Cost.** A number from 43831 to 51135, which are the years 2020 to 2039, takes 100 to 300 more lookups at a node without the index. By our count that is about 7 s for 1,000 such rows at the default rate limit.
 
-**What is left.** A date in another language or layout, such as `Okt-15`, is not asked for. Nor is a spelling such as `PayPal-7` from before version 4, of which a node that has pruned keeps only a hash. `nor_is_a_date_in_an_unusual_spelling` and `nor_is_an_unusual_spelling_from_before_version_4` are expected to fail.
+**What is left.** A date in another language or layout, such as `Okt-15`, `10/Mar/2027` or one with a time, is not asked for. Nor is a number that has both decimals and padding or a sign, such as `0072.0`, since each such combination adds lookups to every list of numbers. An independent test paid the last three twice. Nor is a spelling such as `PayPal-7` from before version 4, of which a node that has pruned keeps only a hash. `nor_is_a_date_in_an_unusual_spelling` and `nor_is_an_unusual_spelling_from_before_version_4` are expected to fail.
 
 `a_date_that_has_become_a_plain_number_is_not_paid_again_by_a_run_without_the_flag` and `neither_one_list_nor_a_signed_file_pays_two_spellings_of_a_reference` failed before these fixes.
 

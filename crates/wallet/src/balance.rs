@@ -123,6 +123,10 @@ impl Wallet {
         for _ in 1..MOST_PAGES {
             let Some(from) = proof.next.filter(|_| proof.headers.len() < MOST_HEADERS) else { break };
             let mut later = with_retries(async || page(from).await).await?;
+            // A header has a bounded size, and what a node sends in its place has none.
+            if later.headers.iter().any(|it| it.decode::<Header>().is_err()) {
+                return Ok(later);
+            }
             proof.headers.append(&mut later.headers);
             proof =
                 AccountProof { next: later.next, buried: later.buried, waypoints: later.waypoints, ..proof };

@@ -89,6 +89,17 @@ async fn the_headers_may_come_in_pages_as_in_an_emergency(network: &Network) {
     let node = proxy::start(network.operator_url("device-1"), halve).await;
     let shown = wallet(network, &format!("balance --genesis genesis.json --node {node}")).await.unwrap();
     assert_eq!(shown["proved"]["balance"], BALANCE, "{shown}");
+
+    let stuff = |path: &str, _, answer: &mut Value| {
+        if path.contains("/proof") && !path.contains("from=") {
+            *answer = json!(api::Error::new(api::ErrorCode::NotReady, "too far back"));
+        } else if path.contains("/proof") {
+            (answer["headers"], answer["next"]) = (json!([{"hex": "00".repeat(10_000)}]), json!(1));
+        }
+    };
+    let node = proxy::start(network.operator_url("device-1"), stuff).await;
+    let endless = wallet(network, &format!("balance --genesis genesis.json --node {node}")).await;
+    assert!(endless.expect_err("it read on").message.contains("cannot be read"));
 }
 
 async fn nothing_is_proved_from_a_genesis_that_the_node_has_chosen(network: &Network) {
