@@ -31,17 +31,18 @@ input of theirs that we know Basalt to refuse is a [young coinbase](coinbases.md
 
 ## A payout's input, looked at again
 
-We still know of no mature coin in the books that Basalt refuses, so such a coin would still have held the queue. Two rules could end that.
+We still know of no mature coin in the books that Basalt refuses, so such a coin would still hold the queue. Two rules could end that.
 
 | Option | What it costs |
 |---|---|
 | After some blocks without a payout, every builder leaves out the coins that the Basalt height selects | The first payout after any outage could lack the coins that it needs, and wait a block. |
 | The coordinator names coins to leave out, in the field of the terms that version 3 no longer uses | Devices need a new rule of thrift, or a hostile coordinator could skip the large coins and spend the day's fee limit on small ones. |
 
-We built the first under version 4, and took away its cost. The drawn coins only go last, and the draw counts only if the payout pays as many withdrawals with at most 48 more inputs. So after an outage no withdrawal loses a block by it. It begins once the next withdrawal has waited for eight blocks without a payout, which is longer than a pin or a step of gathering takes.
+We built the first under version 4, and took it out again. [prototypes/coin-lot.patch](prototypes/coin-lot.patch) has it.
 
-The second would be quicker, but the field holds an epoch, and the coordinator would need a search like that for deposits.
+Once the next withdrawal had waited for eight blocks without a payout, each block drew half of the coins to go last. The draw counted only if the payout paid as many withdrawals, with at most 48 more inputs. We thought that this took away its cost. A lone withdrawal behind a refused coin was then paid after ten blocks, but an independent test on real processes showed two faults.
 
-A refused coin now makes the queue crawl, and no longer stops it. Each payout that would spend the coin waits eight blocks and then two on average. A withdrawal that the other coins cannot cover still waits for good, as does the sweep of that coin's batch. With slow keys, a block between a session's two rounds can now change the inputs, and cost that session.
+- **It harmed ordinary outages.** The chains do not say why nothing was paid. After an outage of 15 blocks the draw took 41 inputs in place of 2, and the reserve lost 853,000 sat in place of 33,000. The next plan fell back to the small payout, which could not replace the large one, so ten later withdrawals missed the block.
+- **It was incomplete.** If a later withdrawal needed the coin, or the queue filled a payout, no draw paid as many. The first withdrawal was then unpaid after 40 blocks.
 
-`a_coin_that_basalt_refuses_holds_up_no_withdrawal_for_good_that_the_others_cover` failed without it, and `after_an_outage_the_lot_never_keeps_a_payout_from_the_large_coin_that_it_needs` guards the cost. `nor_does_it_hold_one_up_for_more_than_two_blocks` is expected to fail.
+That is too much to pay for a coin that nobody knows of. Only the second rule can act on Basalt's real refusal, and it needs a new field and a search like that for deposits. `a_coin_that_basalt_refuses_holds_up_no_withdrawal_that_the_others_cover` is still expected to fail.

@@ -172,11 +172,6 @@ impl Rules {
         self.includes(Self::FOURTH)
     }
 
-    /// Whether a payout tries other coins once the next withdrawal has waited for long.
-    pub fn draws_coins_after_a_stall(self) -> bool {
-        self.includes(Self::FOURTH)
-    }
-
     /// Whether a payout funds the sweeps that any saved withdrawal waits for, and not only those of the next.
     pub fn funds_sweeps_for_the_queue(self) -> bool {
         self.includes(Self::FOURTH)

@@ -6,7 +6,6 @@
 
 mod choice;
 mod connectors;
-mod detour;
 mod income;
 mod waiting;
 
@@ -116,9 +115,8 @@ impl<'a> Payout<'a> {
             posted: commitment.prices.rate,
             taken: 0,
         };
-        let usual = builder.choose(planner, &queue)?;
-        let (builder, Choice { draft, fee_outputs, delay, bound, fee_budget, is_fetch }) =
-            builder.with_other_coins(planner, &queue, &usual).unwrap_or((builder, usual));
+        let Choice { draft, fee_outputs, delay, bound, fee_budget, is_fetch } =
+            builder.choose(planner, &queue)?;
         let does_something = draft.payments > 0
             || builder.refills_reserve(delay)
             || !fee_outputs.is_empty()
@@ -263,7 +261,7 @@ struct Builder<'a> {
     /// What its payments leave in the baton if the reserve can pay for the sweeps that make up for it. See [`budget::least_balance`].
     least_balance: Sats,
     limit: Limit,
-    /// The baton, then the coins beside it that pay for their inputs, largest first except in a [`detour`]: more than can fit.
+    /// The baton, then the coins beside it that pay for their inputs, largest first: more than can fit.
     inputs: Vec<(OutPoint, Sats)>,
     input_fee: Sats,
     commitment_bytes: u64,
