@@ -53,7 +53,7 @@ But an honest coordinator needs the script as soon as one signer stalls its sess
 
 ## What we had not seen
 
-The last column needs no device. One recipient could do the same to honest coordinators, and an independent test [showed that](bugs/recipient-burns-the-reserve.md) while we were measuring. Honest coordinators now bid a fifth ahead after such a pin, but hostile ones need not.
+The last column needs no device. One recipient could do the same to honest coordinators, and an independent test [showed that](bugs/recipient-burns-the-reserve.md) while we were measuring. Honest coordinators now bid a tenth ahead after such a pin, but hostile ones need not.
 
 That suggests the next attempt: the ration, with an exception only for a payout that bid ahead. It would need a further exception for the raises after blocks that leave out a fair payout, and we did not build it.
 

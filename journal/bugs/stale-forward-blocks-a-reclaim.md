@@ -18,7 +18,7 @@ A forward of 300 small payments paid 98,000 sat at 5 sat/vB, and the market rose
 
 Once a stale forward is six blocks old and its deposits cannot follow the market, newcomers go by its connector if their fee is then the same as by a free one. Signers needed no change, so it works beside release 0.4.0.
 
-**Cost.** The evicted deposits need a new forward when the market falls. A short dip, which the estimates miss, would have mined the old one. That is why it is left alone for six blocks.
+**Cost.** The evicted deposits need a new forward when the market falls. A short dip, which the estimates miss, would have mined the old one. That is why it is left alone for six blocks. If the market stays high for six days, or their signers leave, they can only be reclaimed.
 
 ## What is left
 

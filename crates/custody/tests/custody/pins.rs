@@ -212,7 +212,7 @@ fn newest_vault() -> Bench {
 #[test]
 fn a_recipient_who_pins_every_payout_gets_one_pin_evicted_while_the_market_only_wobbles() {
     let mut bench = newest_vault();
-    let [first, later @ ..] = costs_of_repeated_pins(&mut bench, 110);
+    let [first, later @ ..] = costs_of_repeated_pins(&mut bench, 108);
     assert!(first > 2_400_000 && later.iter().all(|&it| it < 50_000), "{first}, and then {later:?}");
 
     bench.set_market(100);
@@ -243,7 +243,7 @@ fn a_pin_that_new_withdrawals_evict_at_no_cost_to_the_reserve_raises_no_later_bi
 #[test]
 fn bidding_ahead_of_pins_leaves_a_large_payout_room_to_grow_after_the_market_falls_by_a_quarter() {
     let mut bench = newest_vault();
-    costs_of_repeated_pins(&mut bench, 110);
+    costs_of_repeated_pins(&mut bench, 108);
     bench.set_market(100);
     bench.save(&[60_000; 290]);
     assert!(pending_rate(&bench) > 102);
@@ -259,7 +259,7 @@ fn devices_that_have_forgotten_that_pin_keep_no_withdrawal_from_the_next_block()
     for forgetful in [1..2, 1..6, 0..1] {
         let mut bench = newest_vault();
         bench.down = devices(11..15);
-        costs_of_repeated_pins(&mut bench, 110);
+        costs_of_repeated_pins(&mut bench, 108);
         for secret in forgetful.map(device) {
             let disk = bench.stores[&secret.key()].clone();
             bench.restart(secret, disk);
