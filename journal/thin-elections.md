@@ -14,9 +14,9 @@ In brackets is the share of honest elections that are void by luck alone, where 
 |---|---|---|---|---|
 | 75% | 20.8, 32.1 | 21.8, 33.4 | 21.1, 32.5 | 21.1, 32.5 |
 | 50% | 20.1, 31.2 | 21.4, 32.8 | 21.1, 32.5 | 21.0, 32.7 |
-| 30% | 19.0, 29.8 | 21.7, 33.3 | 21.0, 32.5 | 21.0, 32.5 |
-| 25% | 18.6, 29.3 | 21.5, 33.0 | 20.9, 32.7 (0.5%) | 20.5, 32.2 (0.2%) |
-| 10% | 15.9, 25.8 (1.1%) | 21.8, 33.3 | 20.9, 33.3 (87%) | 16.0, 25.7 (1.2%) |
+| 30% | 19.0, 29.8 | 21.7, 33.3 | 21.0, 32.5 (0.2%) | 21.0, 32.5 (0.3%) |
+| 25% | 18.6, 29.3 | 21.5, 33.0 | 20.9, 32.7 (2%) | 20.5, 32.2 (1.2%) |
+| 10% | 15.9, 25.8 (1.9%) | 21.8, 33.3 | 20.9, 33.3 (88%) | 16.0, 25.7 (1.9%) |
 
 **Counting an epoch of enrolled blocks** is the only whole cure, and there are three ways to do it. We modelled their common effect and built none.
 
@@ -27,11 +27,11 @@ In brackets is the share of honest elections that are void by luck alone, where 
 **Raising the least rate** needs no state and no new format. A miner's lead on its luckiest day goes as one over the root of the blocks, so the percentage rises by the same measure of luck that short epochs already have.
 Without a cap it voids nearly every honest election where a tenth sign, and so keeps the holders in office for good. One day's 280 blocks cannot tell a lucky miner from an unlucky network. The cap leaves honest elections the five standard deviations that they have in short epochs.
 
-We had expected the rise to void honest elections by luck well before the cap. It does not.
+Our first model left out that an epoch's length varies too, and so gave 0.0% and 0.2% for the chosen rule where 30% and 25% sign. An independent review found that, and its own model gives 0.1% and 1.5%.
 
 ## What it costs
 
-Under version 4 the bounds of 21% and 32% hold while keys with signers make 30% of the blocks. Such a network bears a smaller outage before an election is void: 21% of a day's blocks where half sign, and 17% where 30% do, in place of 25%. A void election still renews the holders.
+Under version 4 the bounds of 21% and 32% hold while keys with signers make 30% of the blocks. Such a network bears a smaller outage before an election is void: 21% of a day's blocks where half sign, and 17% where 30% do, in place of 25%. Where 20% to 30% sign, luck alone also voids between one and five elections a year, and under version 3 hardly any. A void election still renews the holders.
 With epochs of the real length, nothing changes while winners make over 87% of the blocks.
 
 The judges must know the rules of an election's last block, so the API's summary of a block now states them.
