@@ -28,6 +28,6 @@ A file whose only unit is `--unit sat`, and whose rows say `BTC`, needs `--ignor
 
 A later independent test paid columns headed `Amount Ft`, `Amount zł` and `Amount 1e-3` as BTC, with `--unit btc` or a column of units. The rule was a list of what is refused, and no such list has every currency in every language.
 
-We first meant to refuse short words and any second unknown word. That still passes `Forint` and `金额元`. So a heading now takes its unit from a flag or another column only if each of its words is known to name none. Any other heading must name the unit itself, or each cell must. A factor such as `1e-3` is refused everywhere. At first any digit was, and an independent test of this fix found `Q1 payout (BTC)` refused for that.
+We first meant to refuse short words and any second unknown word. That still passes `Forint` and `金额元`. So a heading now takes its unit from a flag or another column only if each of its words is known to name none. Any other heading must name the unit itself, or each cell must. A factor such as `1e-3` is refused everywhere. At first any digit was, and an independent test of this fix found `Q1 payout (BTC)` refused for that. We then listed the factors, which was the old mistake again: the next test paid `BTC x .001`. Now every number is refused but a year and one that counts, as in `Q1` and `Week 12`.
 
 **Cost.** A script with an unusual heading and `--unit` must add the unit to that heading once. `a_heading_that_the_wallet_does_not_know_is_paid_if_it_or_each_cell_names_the_unit` and more headings in the first test above failed before.

@@ -6,7 +6,6 @@
 
 use super::records::words;
 use crate::amount::unit_named;
-use crate::list::is_digits;
 
 /// What may stand in brackets or after "in" without changing the unit.
 const PLAIN: &str = "in net gross total due amount";
@@ -16,6 +15,8 @@ const NAMES: &str = "amounts amt sum value quantity qty pay payable paid payment
     betrag summe wert auszahlung auszahlungsbetrag netto brutto montant somme valeur importe monto cantidad valor importo quantia montante \
     bedrag belopp summa beløb beløp määrä kwota částka suma összeg sumă tutar miktar jumlah ποσό сумма сума مبلغ المبلغ סכום राशि \
     金額 金额 数量 금액 수량";
+/// A number after one of these only tells one list from another.
+const COUNTED: &str = "q h w cw kw fy day week month quarter period batch round run part no";
 const SCALES: &str = "k m mm mn u µ μ milli micro nano kilo mega cent cents hundred hundreds thousand thousands million millions \
     tsd mio bit bits";
 /// ISO 4217 without the codes that are English words, and the best-known coins.
@@ -35,7 +36,9 @@ pub(super) fn is_in_another_unit(heading: &str) -> bool {
     let in_brackets = heading.split_once(['(', '[', '（']).map(|it| words(it.1)).unwrap_or_default();
     let after_in = all.iter().skip_while(|it| *it != "in");
     let is_known = |word: &String| unit_named(word).is_some() || is_among(PLAIN, word);
-    !in_brackets.iter().chain(after_in).all(is_known) || all.iter().any(|it| is_another_unit(it))
+    !in_brackets.iter().chain(after_in).all(is_known)
+        || all.iter().any(|it| is_another_unit(it))
+        || has_a_factor(&all)
 }
 
 /// Whether a word of it could be a unit, for all that the wallet knows.
@@ -43,20 +46,20 @@ pub(super) fn may_name_a_unit(heading: &str) -> bool {
     !words(heading).iter().all(|it| is_among(PLAIN, it) || is_among(NAMES, it))
 }
 
-/// As in `x100`, `1000s`, `10^3`, and the first words of `1e-3` and `0.001`. A year or the number of a week is none.
-fn is_a_factor(word: &str) -> bool {
-    let number = word.trim_matches('x');
-    let is_marked = number != word && is_digits(number)
-        || word.contains(['^', '×'])
-        || word.contains(|it: char| it.is_numeric() && !it.is_ascii_digit());
-    let has_an_exponent = word.split_once('e').is_some_and(|(head, rest)| {
-        (is_digits(head) || is_digits(rest))
-            && format!("{head}{rest}").trim_matches(|it: char| it.is_ascii_digit() || it == '+').is_empty()
-    });
-    is_marked || has_an_exponent || word == "0" || word.trim_end_matches('s').ends_with("00")
+/// Any number may be a factor, unless it is a year, ends a name such as `Q1`, or follows a year or a word such as "week".
+fn has_a_factor(words: &[String]) -> bool {
+    let is_a_year = |word: &str| word.parse().is_ok_and(|it: u16| (2001..2100).contains(&it));
+    let before = std::iter::once("").chain(words.iter().map(String::as_str));
+    before.zip(words).filter(|(_, word)| word.contains(char::is_numeric)).any(|(before, word)| {
+        let name = word.trim_end_matches(|it: char| it.is_ascii_digit());
+        let is_counted = |name: &str| is_among(COUNTED, name);
+        let ends_a_name = is_counted(name) || is_among(PLAIN, name) || is_among(NAMES, name);
+        let counts = name.is_empty() && (is_counted(before) || is_a_year(before));
+        word.ends_with("00") || !(is_a_year(word) || ends_a_name || counts)
+    })
 }
 
-/// As in `mbtc`, `amountmsat`, `sek`, `thousands` and `x1000`.
+/// As in `mbtc`, `amountmsat`, `sek` and `thousands`.
 fn is_another_unit(word: &str) -> bool {
     let word = ["amountin", "amount"].iter().find_map(|it| word.strip_prefix(it)).unwrap_or(word);
     let word = word.strip_suffix("amount").unwrap_or(word);
@@ -67,6 +70,5 @@ fn is_another_unit(word: &str) -> bool {
     has_a_unit && unit_named(word).is_none()
         || is_among(SCALES, word)
         || is_among(CURRENCIES, word)
-        || is_a_factor(word)
         || word.contains(|it: char| ('\u{20a0}'..='\u{20c0}').contains(&it) && it != '₿' || it == '¢')
 }
