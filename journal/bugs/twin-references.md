@@ -71,4 +71,6 @@ For a date that has become `46390`, the whole search would read all blocks for e
 
 An independent test of these fixes paid one recipient the same amount on `2027-01-01` and `2027-01-27`. Once the first row was saved, every rerun took the second for its rewritten copy, and paid nothing. A reference that the list still has was meant to be exempt, but the search was given only the open rows. `pay` had done that since the search by terms came, and the new check had brought it to `submit`.
 
-The search now gets all of a list's references. `submit` compares only spellings, since no spreadsheet rewrites a signed file. `a_half_paid_list_of_dates_is_finished_although_its_rows_look_like_each_others_copies` shows both.
+The search now gets all of a list's references. It also counts how often each part of a date occurs, which tells those two apart. `a_half_paid_list_of_dates_is_finished_although_its_rows_look_like_each_others_copies` shows both.
+
+We first had `submit` compare only spellings, since no spreadsheet rewrites a signed file. A further test signed one list before and after a spreadsheet had saved it, and paid both. So `submit` compares terms again, with the account's newest 100 requests and its outbox (`a_list_that_was_signed_both_before_and_after_a_spreadsheet_saved_it_is_paid_once`). The price is that it can refuse `2027-02-01` after a like payment as `2027-01-02`, which `prepare` has left out of the file as saved.

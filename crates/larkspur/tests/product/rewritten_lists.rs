@@ -226,8 +226,28 @@ async fn a_half_paid_list_of_dates_is_finished_although_its_rows_look_like_each_
     wallet(&network, "prepare list.csv --total=# --exact-references --out unsigned.json").await.unwrap();
     wallet(&network, "sign unsigned.json --out signed.json --yes").await.unwrap();
     wallet(&network, "submit signed.json --wait").await.unwrap();
+    write_list(&network, ["2027-01-01", "2027-01-27", "1/1/2027"]);
+    wallet(&network, "pay list.csv --total=# --yes --wait --exact-references").await.unwrap();
 
-    assert_eq!(withdrawals_made(&network).await, 2);
+    assert_eq!(withdrawals_made(&network).await, 3);
+}
+
+#[tokio::test]
+async fn a_list_that_was_signed_both_before_and_after_a_spreadsheet_saved_it_is_paid_once() {
+    let mut network = Network::running().await;
+    restart_with_index(&mut network, "device-1", true);
+    network.until("device-1", "it is ready", |status| status.reason.is_none()).await;
+    for (name, reference) in [("first", "2027-01-06"), ("second", "1/6/2027")] {
+        write_list(&network, [reference]);
+        let prepare = format!("prepare list.csv --total=# --exact-references --out {name}.json");
+        wallet(&network, &prepare).await.unwrap();
+        wallet(&network, &format!("sign {name}.json --out {name}.signed --yes")).await.unwrap();
+    }
+    wallet(&network, "submit first.signed --wait").await.unwrap();
+
+    let refusal = wallet(&network, "submit second.signed").await.expect_err("it paid that row again");
+
+    assert!(refusal.message.contains("of 2027-01-06"), "{refusal:?}");
 }
 
 #[tokio::test]

@@ -69,7 +69,7 @@ pub(super) fn may_be_a_copy(new: &str, source: Source) -> bool {
     let is_cut = |(_, rest): (_, &str)| !rest.is_empty() && rest.bytes().all(|it| it == b'0');
     let is_round = || new.ends_with("000") || new.split_at_checked(DIGITS_KEPT).is_some_and(is_cut);
     match source {
-        Source::CommandLine | Source::SignedFile => false,
+        Source::CommandLine => false,
         _ if !is_digits(new) => could_rewrite(new),
         Source::File => false,
         Source::ExactFile => !new.starts_with('0') && (is_a_day_number(new) || is_round()),
@@ -91,8 +91,11 @@ pub(super) fn may_be_made_of(new: &str, old: &str) -> bool {
     }
     // A year can gain or lose its century.
     let part = |text: &str| plain(text.strip_prefix("20").filter(|it| it.len() == 2).unwrap_or(text));
-    let parts =
-        |text: &str| BTreeSet::from_iter(text.split(|it: char| !it.is_ascii_alphanumeric()).map(part));
+    let parts = |text: &str| {
+        let mut parts = Vec::from_iter(text.split(|it: char| !it.is_ascii_alphanumeric()).map(part));
+        parts.sort();
+        parts
+    };
     let layout = |text: &str| {
         let kind = |it: char| {
             if it.is_ascii_digit() {
@@ -164,6 +167,7 @@ mod tests {
         for (old, rewritten, next) in [
             ("JAN-01", "2027/01/01", "FEB-01"),
             ("2027-03-05", "05-03-2027", "2027-04-05"),
+            ("2027-01-01", "1/1/2027", "2027-01-27"),
             ("2027-03-05", "46451", "2028-03-05"),
             ("701456789012345678", "701456789012345000", "701456789012345679"),
             ("701456789012345678", "7.01457E+17", "701456789012346000"),

@@ -49,8 +49,6 @@ pub(crate) enum Source {
     File,
     /// A file whose new references may have any spelling.
     ExactFile,
-    /// No spreadsheet rewrites that, and it may lack the rows that were saved when it was prepared.
-    SignedFile,
 }
 
 /// The recipient and the amount.
@@ -186,7 +184,6 @@ impl Wallet {
         let names = BTreeSet::from_iter(used.iter().map(|it| &it.0));
         // One that the list still has was not rewritten.
         let values = used.iter().filter(|it| could_rewrite(&it.0) && !listed.contains(&it.0));
-        let values = values.filter(|_| source != Source::SignedFile);
         let mut by_terms = BTreeMap::<_, Vec<_>>::new();
         values.filter(|it| it.1.0.is_some()).for_each(|it| by_terms.entry(&it.1).or_default().push(&it.0));
 
@@ -254,7 +251,7 @@ impl Wallet {
         let spellings = || references.iter().flat_map(names);
         let pages = spellings().count() / SPELLINGS_PER_PAGE;
         let (pages, limit) = match source {
-            Source::CommandLine | Source::SignedFile => (1, NEWEST_FOR_ONE),
+            Source::CommandLine => (1, NEWEST_FOR_ONE),
             _ if references.iter().any(|it| may_be_a_copy(it, source)) => (usize::MAX, MAX_PAGE),
             _ => (pages.max(1), MAX_PAGE),
         };

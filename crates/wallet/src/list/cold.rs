@@ -1,6 +1,6 @@
 //! Paying from a key that is never online: one wallet prepares a file, another signs it, and anyone submits the result.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -12,7 +12,7 @@ use serde_json::json;
 use super::assent::Assent;
 use super::mandate;
 use super::payment::Payment;
-use super::plan::Purpose;
+use super::plan::{Purpose, references_of};
 use super::report::report;
 use super::review::List;
 use super::sheet::{self, Row};
@@ -234,7 +234,8 @@ impl Wallet {
         let mut problems = self.survey(&records, &mut payments).await?;
         // Another spelling may have been paid since `prepare` made its fuller search.
         let rows = Vec::from_iter(payments.iter().filter(|it| it.is_open()).map(Payment::row));
-        self.rule_out_twins(&records, &rows, (Source::SignedFile, &BTreeSet::new()), &mut problems).await?;
+        self.rule_out_twins(&records, &rows, (Source::CommandLine, &references_of(&payments)), &mut problems)
+            .await?;
         problems.into_result()?;
         let funds = self.funds(&records, payments.iter().map(|it| (&it.reference, it.id))).await?;
         let unpaid = payments.iter().filter(|it| it.needs_funds() && it.action.is_payment());

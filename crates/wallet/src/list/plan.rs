@@ -34,7 +34,7 @@ fn used_long_ago(Payment { reference, .. }: &Payment) -> api::Error {
     api::Error { what_to_do: what_to_do.into(), ..api::Error::new(ErrorCode::Pruned, message) }
 }
 
-fn references_of(payments: &[Payment]) -> BTreeSet<String> {
+pub(super) fn references_of(payments: &[Payment]) -> BTreeSet<String> {
     payments.iter().map(|it| it.reference.to_string()).collect()
 }
 
