@@ -41,7 +41,7 @@ The first fix cut the loss of the same test on real processes from 7.47 BTC to 0
 
 ## What is left
 
-The recipient still gets one pin a day evicted, one more for each rise beyond the lead while its payout is pending, and any number that the least allowance covers. In a burst the lead is only a few percent. That test's own verdict stays negative, since it allows less than the first pin costs.
+The recipient still gets one pin a day evicted, one more for each rise beyond the lead while its payout is pending, and any number that the least allowance covers. With rises of 12%, an independent test lost as much as on release 0.4.0. In a burst the lead is only a few percent. That test's own verdict stays negative, since it allows less than the first pin costs.
 
 ## Tests
 

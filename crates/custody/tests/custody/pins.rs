@@ -271,11 +271,14 @@ fn devices_that_have_forgotten_that_pin_keep_no_withdrawal_from_the_next_block()
     }
 }
 
+/// The harm begins just above the lead, which is a tenth.
 #[test]
 #[should_panic(expected = "each pin is evicted")]
 fn nor_does_it_get_more_evicted_if_the_market_rises_by_a_third_each_time() {
-    let [_, later @ ..] = costs_of_repeated_pins(&mut newest_vault(), 133);
-    assert!(later.iter().all(|&it| it < 100_000), "each pin is evicted: {later:?}");
+    for risen in [112, 133] {
+        let [_, later @ ..] = costs_of_repeated_pins(&mut newest_vault(), risen);
+        assert!(later.iter().all(|&it| it < 100_000), "each pin is evicted at {risen}: {later:?}");
+    }
 }
 
 #[test]
