@@ -38,6 +38,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 
 - [fee-limit](fee-limit.md): fee outputs, one pending payout and a daily limit, in place of rules that signers had to remember.
 - [prices](prices.md): fees that follow the market, and what a reorg of a price does.
+- [members-refuse-waste](members-refuse-waste.md): five ways to stop five devices from burning the reserve, with their numbers, and why none was kept.
 - [mined-count](mined-count.md): why producers state how many withdrawals are mined, in steps, and why a higher `free_backlog` lost.
 - [request-fees](request-fees.md): what a request pays, floods that pay, and repricing.
 - [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
@@ -79,6 +80,9 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [replacing-devices](replacing-devices.md): who approves a new device, and why signers and not blocks keep it to one seat at a time.
 - [references](references.md): each reference once, by a rule of the chain.
 - [marks-of-letter-case](marks-of-letter-case.md): why a reference in mixed case cancels a mark on the chain, and seven options that lost.
+- [thin-elections](thin-elections.md): why the least rate of an election rises beside pools without signers, and the cures that count several days.
+- [members-second-round](members-second-round.md): why neither a second round among the members nor secret tickets stop hostile devices and a deep fork.
+- [stops-and-holes-of-the-rules](stops-and-holes-of-the-rules.md): a standing allowance, flooded signers, stale headers, a term without a recycle, and the floor on work.
 - [delays-in-a-lag](delays-in-a-lag.md): why miners hold spenders and approvals while the chain lags, and why counting Basalt's blocks is not enough.
 - [upgrade](upgrade.md): changing the rules of a network that is running.
 - [second-rules](second-rules.md): what version 2 of the rules changed.

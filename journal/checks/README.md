@@ -30,6 +30,8 @@ Each entry records an independent test, a review or a set of runs, on the code o
 - [promise-check](promise-check.md): every run of the outside check of the promises.
 - [promise-check-0.4.0](promise-check-0.4.0.md): that check on the code of release 0.4.0.
 - [three-tests-of-0.4.0](three-tests-of-0.4.0.md): independent tests of the core, the clients and the operators' tools, with nine finds and their leads.
+- [three-tests-of-the-speed-work](three-tests-of-the-speed-work.md): three independent tests at the system's limits, with ten finds, and the attacks on their fixes.
+- [outcomes-of-the-known-faults](outcomes-of-the-known-faults.md): what became of each fault and contradiction that release 0.4.0 had on record.
 - [attack-the-fixes-since-0.4.0](attack-the-fixes-since-0.4.0.md): three reviews of those fixes on a crowded machine, with their finds and leads.
 - [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.
 - [attacking-the-segments-and-thrift](attacking-the-segments-and-thrift.md): an independent check of the store, and of the devices' refusal of waste.

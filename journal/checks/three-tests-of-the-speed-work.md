@@ -1,0 +1,36 @@
+# Three independent tests of the speed work
+
+Three testers had about an hour each on the unchanged programs of 84049d88, with the promises and the known bugs. None lost a saved withdrawal, or had Basalt pay one twice or out of order. They found ten bugs, and each repeated beside a control that passed. The machine's load was mostly 35 to 60, and at times 90.
+
+| Part | What ran | Finds |
+|---|---|---|
+| The core | Eight recorded runs under faults, with 655,552 calls and events and 21,079 payments. One had 15 devices and 22 pools. Three splits with up to 127,164 requests, and six hostile markets over 750 Basalt blocks. | [Floors on dead devices' offers](../bugs/floors-on-dead-offers.md), [a recipient that burns the reserve](../bugs/recipient-burns-the-reserve.md) and [a reorg that adds to a jump's cost](../bugs/reorg-adds-to-a-jump.md) |
+| Clients | About 35,000 deposits through 56 deep reorgs, and four bursts of up to 20,000. Up to 3,000 streams with 8.2 million events. 4,620 racing or killed commands of the wallet, 126 forms of lists, and about 2,400 altered answers and proofs. | [Twins by three more roads](../bugs/twin-references.md#three-more-roads-and-the-plain-number), [a resumed stream's gap](../bugs/resumed-stream-misses-a-deposit.md) and [an undone deposit left in silence](../bugs/undone-deposit-is-left-in-silence.md) |
+| Operators' tools | Upgrades of networks that 0.1.0, 0.3.0 and 0.4.0 founded, 104 random steps by operators, 56 pauses, 81 audits through a liar, 13 spells of false servers, and a join of 312 MB under faults. | [False books after an old build's join](../bugs/old-build-joins-by-new-rules.md), [a hidden last copy](../bugs/stuck-peer-hides-the-last-copy.md) and [two joins over slow links](../bugs/lossy-link-never-gets-old-blocks.md) |
+
+Only one find came from the speed work itself, which is the mined count's. Most of the others were gaps in earlier fixes.
+
+## What these runs do not show
+
+- A ninth recorded run of the core stuck on its first find, and could not be checked. Its checker passed over three new alarms and the feed's `undone` entries.
+- A run of 63,074 deposits reached its time limit with 57,895 credited.
+- Two upgrades from 0.4.0 did not check the order of payments, through a fault of the tester's own.
+- Only the core's tester had more than five devices. Nobody tried overrides, or a stretch of over 700 blocks without seals under load.
+
+## Leads that nobody has followed
+
+[The reviews of the earlier fixes](attack-the-fixes-since-0.4.0.md#leads-that-nobody-has-followed) left some too. These were seen once:
+
+- After a split whose losing miner stayed down, 7,939 undone requests waited 37 s before any miner had them. The offers' back-off is suspected.
+- Ten retired connectors stayed at two old addresses for seven epochs, while later sets' were swept.
+- A node joined by a snapshot at Basalt height 5, with a server that had pruned below 3, and then stuck on a pruned block. A handover's rescan may begin below the snapshot.
+- An idle signer made 4.6 calls a second to Basalt at 100 times real speed, where the guide says about three.
+
+From reading:
+
+- A block that was spared from parking because it was endorsed is not looked at again when that ends.
+- If over 80,000 requests are undone, those of the last 11 blocks are neither kept nor queued again.
+- `order-009` and `order-9` are not twins, and nor are `1,235` and `1235`.
+- Streams with deposits may be evicted again and again in a burst of 100,000.
+- `receipt --reference` without `--genesis` takes the node's genesis. The check of that receipt with the true one would fail.
+- A list that another key runs again ignores the first key's lower fee limit.
