@@ -530,3 +530,30 @@ The project's [README](../../README.md) lists the ones that remain.
 - [stream-spends-its-clients-calls](stream-spends-its-clients-calls.md): a stream of deposits got its client's calls refused.
 - [stale-forward-holds-the-only-connector](stale-forward-holds-the-only-connector.md): before version 3, a stale forward held a set's only connector for good.
 - [slow-link-rests-every-peer](slow-link-rests-every-peer.md): on a slow link a joining node rested every peer.
+- [amendment-refills-the-limit](amendment-refills-the-limit.md): each amendment of the daily limit let the reserve lose one limit more.
+- [audit-passes-on-the-devices-word](audit-passes-on-the-devices-word.md): the audit's exit code 0 claimed more than it had checked.
+- [forced-as-a-device-returns](forced-as-a-device-returns.md): an override that was forced just as a missing device returned stopped seals.
+- [halted-payout-takes-the-allowance](halted-payout-takes-the-allowance.md): in a halt, one device could take the whole allowance.
+- [held-payment-stays-lost](held-payment-stays-lost.md): a held payment that had made way for a thief's stayed lost.
+- [hot-key-lies-for-a-day](hot-key-lies-for-a-day.md): a copied hot key lied for a day.
+- [joined-node-denies-a-retired-address](joined-node-denies-a-retired-address.md): a joined node said `not_found` of a retired set's address.
+- [lab-is-blind-after-the-devices-die](lab-is-blind-after-the-devices-die.md): the lab was blind for eight seconds after the devices had died.
+- [late-seatings-fail-the-audit](late-seatings-fail-the-audit.md): two seatings that came late made the audit fail an honest vault.
+- [long-rival-raises-no-alarm](long-rival-raises-no-alarm.md): a node whose seal an emergency payout contradicted raised no alarm.
+- [lossy-link-never-gets-old-blocks](lossy-link-never-gets-old-blocks.md): over a lossy link, a node joined and never got its old blocks.
+- [old-build-joins-by-new-rules](old-build-joins-by-new-rules.md): a build that joined under rules which it did not know kept false books.
+- [recipient-burns-the-reserve](recipient-burns-the-reserve.md): one recipient could burn the reserve with pins that cost it nothing.
+- [redeposit-hides-what-it-leaves](redeposit-hides-what-it-leaves.md): `redeposit` succeeded although it had left payments behind.
+- [reorg-adds-to-a-jump](reorg-adds-to-a-jump.md): a shallow reorg adds to what a jump of the market costs the reserve.
+- [resumed-stream-misses-a-deposit](resumed-stream-misses-a-deposit.md): a resumed stream never reported a deposit that was saved while it caught up.
+- [returning-key-vouches-from-old-tips](returning-key-vouches-from-old-tips.md): a member whose key came back from a standby vouched from old tips.
+- [slow-keys-finish-void-work](slow-keys-finish-void-work.md): slow keys finished a payout that a block had made void.
+- [stale-forward-blocks-a-reclaim](stale-forward-blocks-a-reclaim.md): a stale forward kept its deposits from being reclaimed.
+- [stop-blocks-new-rules](stop-blocks-new-rules.md): a stop of payouts that outlasted an election blocked all new rules.
+- [stored-blocks-escape-the-signature](stored-blocks-escape-the-signature.md): `basalt.signed_blocks` took the stored blocks on trust.
+- [stores-of-0.2.0-lost-three-repairs](stores-of-0.2.0-lost-three-repairs.md): a store straight from release 0.2.0 lacked three repairs.
+- [strangers-draw-blocks-without-bound](strangers-draw-blocks-without-bound.md): strangers could draw blocks without any bound on all together.
+- [stuck-peer-hides-the-last-copy](stuck-peer-hides-the-last-copy.md): a halted peer hid the last copy of the old blocks.
+- [true-mark-is-lowered](true-mark-is-lowered.md): a device went on below a true Basalt height that it had stated.
+- [two-refused-deposits](two-refused-deposits.md): two refused deposits got the others blamed in turn.
+- [undone-deposit-is-left-in-silence](undone-deposit-is-left-in-silence.md): the wallet did not know of an undone deposit that lay at its address.
