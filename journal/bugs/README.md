@@ -557,3 +557,5 @@ The project's [README](../../README.md) lists the ones that remain.
 - [true-mark-is-lowered](true-mark-is-lowered.md): a device went on below a true Basalt height that it had stated.
 - [two-refused-deposits](two-refused-deposits.md): two refused deposits got the others blamed in turn.
 - [undone-deposit-is-left-in-silence](undone-deposit-is-left-in-silence.md): the wallet did not know of an undone deposit that lay at its address.
+- [floors-on-dead-offers](floors-on-dead-offers.md): warm devices took floors on the offers of devices that had died.
+- [redial-waits-for-a-dead-handshake](redial-waits-for-a-dead-handshake.md): after a loss of power, a member waited out a dead handshake.

@@ -31,6 +31,7 @@ Each entry records an independent test, a review or a set of runs, on the code o
 - [promise-check-0.4.0](promise-check-0.4.0.md): that check on the code of release 0.4.0.
 - [three-tests-of-0.4.0](three-tests-of-0.4.0.md): independent tests of the core, the clients and the operators' tools, with nine finds and their leads.
 - [three-tests-of-the-speed-work](three-tests-of-the-speed-work.md): three independent tests at the system's limits, with ten finds, and the attacks on their fixes.
+- [weakened-tests-and-unexplained-failures](weakened-tests-and-unexplained-failures.md): the demands that came back, the long tests, 610 seeds, and failures that had been seen once.
 - [outcomes-of-the-known-faults](outcomes-of-the-known-faults.md): what became of each fault and contradiction that release 0.4.0 had on record.
 - [attack-the-fixes-since-0.4.0](attack-the-fixes-since-0.4.0.md): three reviews of those fixes on a crowded machine, with their finds and leads.
 - [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.

@@ -47,7 +47,7 @@ An independent reading of release 0.4.0 listed every way to fail that the projec
 | H2 | Credits and sweeps are late after a deep reorg | Fixed in part | [Three of its four causes](../bugs/late-after-a-deep-reorg.md#the-causes) are fixed, one of them only under version 4 and one only for sets of version 3 or later. The fourth is the harness's. Seed 30520200 [is traced](../bugs/late-after-a-deep-reorg.md#seed-30520200): the only node that knew the address never read the payment's block. New seeds 30930064 and 30930095 are slow and not stuck, and were not mended. |
 | H3 | Both layers reboot, and payments wait for operators | Impossible without hardware | A member that has rebooted has the same inputs as one that was restored, and [the model](../members-vouch.md#what-each-condition-is-for) loses a seal if that one vouches. It also loses an emergency payout with less than two thirds. No test can demand otherwise until machines have a counter, which would be a feature. |
 | H4 | One device stalls a recovery | No time | [Three cures fail on paper](../when-to-take-a-floor.md#one-hostile-device-when-a-recovery-needs-every-device-that-runs), among them a release by eleven, and none was built. Ten honest devices could not seal anyway, so the harm is that nodes fall silent. `a_needed_device_that_withholds_its_votes_cannot_silence_the_nodes` is new, and is expected to fail. |
-| H5 | Basalt refuses a payout's input | Fixed in part, under version 4 | [After eight blocks a payout tries other UTXOs](../refusals.md#a-payouts-input-looked-at-again), so the queue crawls and no longer stops: `a_coin_that_basalt_refuses_holds_up_no_withdrawal_for_good_that_the_others_cover`. A refused sweep still holds its batch. [Two refused deposits](../bugs/two-refused-deposits.md) no longer hold up the others for long. |
+| H5 | Basalt refuses a payout's input | Tried and failed | [A lot that drew other UTXOs after eight blocks](../refusals.md#a-payouts-input-looked-at-again) paid a lone withdrawal after ten. An independent test showed that it did not help behind a longer queue, and made withdrawals miss a block after an ordinary outage, so it was taken out. [Two refused deposits](../bugs/two-refused-deposits.md) no longer hold up the others for as long. |
 | H6 | Any undone credit stops all payments | Tried and failed | [A standing allowance](../stops-and-holes-of-the-rules.md#a-small-loss-stops-payments-until-both-layers-accept-it) of 0.03 BTC let payments go on. It failed nine tests, since it breaks promise 268 that only operators accept a loss. |
 | H7 | A restart forgets an accepted loss | Fixed | [The anchor keeps the acceptance](../bugs/restart-forgets-an-acceptance.md#fixed-in-the-anchor): `an_acceptance_outlasts_a_restart_and_no_old_disk_brings_back_one_that_was_taken_back`. A reboot must still forget it. |
 | H8 | No tool moves the funds after a fatal alarm | Fixed in part; no time for the rest | [Silent nodes now halt](../bugs/long-rival-raises-no-alarm.md). A tool that founds a successor would be a feature, and has no expected failure: there is no command to call, and no node may choose between two saved histories by itself. |
@@ -57,7 +57,7 @@ An independent reading of release 0.4.0 listed every way to fail that the projec
 | H12 | Seals stay stopped after an attack by eleven devices | Fixed in part | A high number ends by itself after 40 s, through [the last resort of the floors](../bugs/46-twin-seals.md#what-is-still-open): `seals_resume_by_themselves_although_the_members_were_shown_a_high_number`. Members that were shown a seating which the others go round must still be wiped. That had no time, and has an expected failure. |
 | H13 | A distant node never answers | Impossible | An answer needs a word that eight devices sign after the question, and promise 69 allows 3 s for it. [A longer wait worked and broke that promise](../bugs/far-nodes-never-answer.md#why-the-rest-has-no-fix), and a setting would break it too. The refusal is true, and a nearer node answers. Calling the devices through more hops was not tried again. |
 | H14 | Slow hardware keys delay a withdrawal | Fixed in part | [Slow keys drop void work](../bugs/slow-keys-finish-void-work.md), which takes that wait from 137 s to under 80: `the_keys_do_not_finish_a_large_payout_that_a_block_has_made_void`. Both expected failures stay, mostly for waits to join a small pending payout, which were not traced. |
-| H15 | A padded, pinned payout costs five blocks | Tried and failed | The same prototype ends the padded payout, at the same cost. A lock time cannot bind a witness. A related find, [a recipient who burns the reserve by pins](../bugs/recipient-burns-the-reserve.md), is fixed under version 4 for rises of under a fifth. |
+| H15 | A padded, pinned payout costs five blocks | Tried and failed | The same prototype ends the padded payout, at the same cost. A lock time cannot bind a witness. A related find, [a recipient who burns the reserve by pins](../bugs/recipient-burns-the-reserve.md), is fixed under version 4 for rises of under a tenth, and less for large payouts. |
 | H16 | Stale forwards hold a set's deposits | Fixed in part | [Later deposits evict a stale forward](../bugs/stale-forward-blocks-a-reclaim.md) where that costs them nothing, which frees its connector and lets its owners reclaim. Without later deposits it stays. Eviction by the reserve was not built. |
 | H17 | A drained baton stops payouts | Fixed in part, under version 4 | [The baton keeps a least balance](../bugs/drained-baton.md), and [users' fees now also count from behind an unpaid withdrawal](../bugs/sealed-fees-cannot-be-spent.md#fees-behind-an-unpaid-withdrawal). A baton that a nearly empty reserve has let drain still needs a top-up, and no rule about payouts can end that. The parts of skipped sets were not tried. |
 | H18 | A pruning node cannot finish a list, and nobody seeks an archive | Fixed | `pay` sends the other rows and then fails, and a node [swaps its peers to find an archive](../bugs/node-does-not-seek-an-archive.md). The pruned row itself cannot be judged there, since the list of references lacks its terms. |
@@ -69,7 +69,7 @@ An independent reading of release 0.4.0 listed every way to fail that the projec
 | Row | Fault | Outcome | Evidence |
 |---|---|---|---|
 | S1 | A false server empties an older vault | Fixed | A signer [does not start](../bugs/older-networks-trusted-their-server.md) unless it can check Basalt's blocks, or its operator waives that. |
-| S2 | Pools without signers lower the hashrate that a theft needs | Fixed in part, under version 4 | An election that few blocks decide needs up to 83% of the usual rate. In the model the bounds are 21% and 32% again while keys with signers make 30% of the blocks, and still 16% and 25% where they make a tenth. The whole cure counts several days' blocks, and was [modelled and not built](../thin-elections.md). `pools_without_signers_do_not_lower_the_hashrate_that_wins_a_third_or_a_half` |
+| S2 | Pools without signers lower the hashrate that a theft needs | Fixed in part, under version 4 | An election that few blocks decide needs up to 83% of the usual rate. In the model the bounds are 21% and 32% again while keys with signers make 30% of the blocks, and still 16% and 25% where they make a tenth. Where 20% to 30% sign, luck now voids up to 1.5% of honest elections. The whole cure counts several days' blocks, and was [modelled and not built](../thin-elections.md). `pools_without_signers_do_not_lower_the_hashrate_that_wins_a_third_or_a_half` |
 | S3 | A node shows a thief's address | Fixed | A remote node's address [needs a genesis](../bugs/remote-node-shows-a-thiefs-address.md). |
 | S4 | A restored signer reuses a nonce | No time | Nothing was built. A restored process has the same memory and inputs, so a fix needs a counter in hardware or nonces that are derived from the transaction with a proof. Its expected failure is back. |
 | S5 | A key that moves vouches from old tips | Fixed in part | [Devices put a member in doubt](../bugs/returning-key-vouches-from-old-tips.md) when its key returns from another network identity: `a_member_whose_key_comes_back_from_another_machine_is_in_doubt_and_one_that_restarts_is_not`. They miss it if they restart meanwhile or the identity moves too. A key that runs on both sides of a split cannot be seen. |
@@ -93,7 +93,7 @@ An independent reading of release 0.4.0 listed every way to fail that the projec
 | P5 | A join over a lossy link takes hours | Fixed in part | [Further connections](../joining-over-a-lossy-link.md) cut the join to 13 minutes with Reno, in one run. That is still six times a clean link's. |
 | P6 | CPU time, replay and the audit miss their targets | Tried and failed | Work on [the cost of a block](../a-block-costs-what-it-holds.md) left the hard hour's CPU time [where it was](speed-at-the-limits.md#the-hard-hour). Replay and the audit were not worked on. |
 | P7 | Sweeps are dear with over six members away | No time | Threshold signatures for a weighted, anonymous committee are a new protocol. Nothing was built. |
-| P8 | A device lowers its stated height | Fixed in part; the rest tried and failed | [A mark under six blocks ahead is kept](../bugs/true-mark-is-lowered.md) where genesis demands a block key or work: `where_blocks_are_signed_it_waits_for_a_mark_that_is_under_six_blocks_ahead`. Keeping every mark stranded a device that had left a false signed branch. Promise 240 now states the rest. |
+| P8 | A device lowers its stated height | Fixed in part; the rest tried and failed | [A mark under six blocks ahead is kept](../bugs/true-mark-is-lowered.md) where genesis demands a block key or work: `where_blocks_are_signed_it_waits_for_a_mark_that_is_under_six_blocks_ahead`. Keeping every mark stranded a device that had left a false signed branch. The rest has an expected failure. |
 | P9 | A thief's spender loses a held payment and uses up references | Fixed in part; the rest impossible | Any request that made way for a revoked key's [comes back](../bugs/held-payment-stays-lost.md): `a_payment_that_waits_for_a_lower_fee_and_has_made_way_for_a_thiefs_comes_back_with_the_revocation`. A spender is appointed to use references, so its thief can too. |
 | P10 | The benchmark merges first, and nothing has met real software | Fixed in part | The README says that three quarters are merged first. Bitcoin Core, hardware keys and systemd were not to be had. |
 | P11 | A pause ends early, and an override is forgotten | Fixed | [Only running time ends a pause](../bugs/pause-ends-at-a-restart.md), and [the anchor keeps a waiting override](../bugs/joining-forgets-an-override.md): `a_pause_that_was_ordered_while_the_clock_and_the_chain_were_behind_lasts_three_days_through_a_restart` and `an_override_that_waits_outlasts_a_restart_but_neither_a_reboot_nor_its_own_effect`. |
@@ -106,12 +106,31 @@ An independent reading of release 0.4.0 listed every way to fail that the projec
 | U1 | A device stayed halted through `recover` | Tried and failed | [One more reading and 60 new seeds](left-to-check.md) of lost deposits under random faults found nothing. No new run on real processes was made. |
 | U2 | Contradicted devices went silent without an alarm | Fixed | [A download never got beyond one batch of a rival fork](../bugs/long-rival-raises-no-alarm.md): `a_node_whose_seal_an_emergency_payout_contradicts_halts_however_long_the_fork_is`. The first story had been redrawn and no longer showed it, so its cause is inferred. |
 | U3 | A hidden seal may share the recovery seal's number | Fixed | [The model of progress](../when-to-take-a-floor.md#when) has the leaders' order, and shows the stall. A quorum now takes floors after 40 s, and `each_rule_that_the_last_release_lacked_is_needed` fails to go on without that. No story of the simulation stages it. |
+| U4 | A snapshot test failed once with `WrongFeed` | Tried and failed | The simulation replays exactly, so load cannot matter, and the failing commit was not noted. None of 29 new seeds that join by snapshot had a wrong feed. |
+| U5 | Two tests failed once under heavy load | Tried and failed | [The timeout repeats under starvation](weakened-tests-and-unexplained-failures.md#failures-that-had-been-seen-once), in a setup that derives 300,000 addresses at seven nodes. The other test passed three times on the same cores. |
+| U6 | Two recoveries were slow | Fixed in part | [A pool waited out a dead handshake](weakened-tests-and-unexplained-failures.md#failures-that-had-been-seen-once), which took up to 7.8 s in a staging and now takes 2.2. The 102 s were not seen again. |
+| U7 | An audit stayed undecided, and an epoch had no seating | Tried and failed | Four audits passed after a staged `seating_undecided`. The epoch without a set was not staged. |
 | U8 | Deposits, sweeps and two payouts were late | No time, but for one part | The late payouts [are traced](../where-the-time-goes.md#why-the-last-ones-were-last) to a full payout, or to a handover that a reorg returned with its sweeps, which now has an expected failure. The late deposits were seen before sets had four connectors. They and the late sweeps were not traced. |
+| U9 | Stories fail under a new draw | No time | No story was played under other draws. Seed 2101427 passes, and [its stall was the simulated operators'](../bugs/seed-2101909.md). |
+| U10 | The lab's reorg fails while all devices are down | Fixed | The branch's mend was in. [The lab knew no height for 8 s](../bugs/lab-is-blind-after-the-devices-die.md), so events came late, and on older networks every attempt failed: `a_reorg_succeeds_while_every_device_is_down_…`. |
+| U11 | A fix's test was never seen to fail | Fixed | Without its fix the test failed in only three runs of four. [It no longer depends on the txids' luck](seeing-tests-fail.md#the-tests-since-release-040). |
 
 ## Weakened tests
 
 | Row | Fault | Outcome | Evidence |
 |---|---|---|---|
+| T1 | 76 expected failures were retired | Fixed in part | The other rows restore their own expected failures. Of the 76 retired tests, [three belong to no row](weakened-tests-and-unexplained-failures.md#the-retired-expected-failures), and one of those could be fixed in part: a dearer crowd of deposits holds up a payment. It has no expected failure. |
+| T2 | Neither check of all promises passed, and three changes went unreviewed | No time, but reviewed | [Two of the four changes](weakened-tests-and-unexplained-failures.md#changes-that-we-reviewed-and-left) are as strict, `refusals_true` is tightened, and the excuse for older sets is still wider than it need be. No whole check was played, since one takes 20 quiet cores. |
+| T3 | Nine promises became weaker | No time | The promises 49, 53, 73, 159, 199, 212, 229, 254 and 317 keep their remarks in the list. Their harms are the rows L3, S2, W9, L12, H16, W8 and L2. Promise 254 has an upgrade step, and 317 has a test under the newest rules again. |
+| T4 | Three tests of lasting harm were deleted | Impossible | The false halt and the silenced alerts [give the code the same input as a harmless case](weakened-tests-and-unexplained-failures.md#changes-that-we-reviewed-and-left), so no fix could pass those tests. The lost watch is L7, which the wallet now avoids. |
+| T5 | Most seeds, the fuzzers and the large models were not run | Fixed in part | [610 new seeds](weakened-tests-and-unexplained-failures.md#new-seeds) and some that release 0.4.0 founds were played, and two ended late. The fuzzers, the large models and the hostile hour were not run. |
+| T6 | A test and a judge changed after they failed | Fixed, by a review | The test takes two exact bids and nothing between, which is stricter than its old bound. The bids are not staged separately, and the judge of seed 30410055 was not reviewed again. |
+| T7 | The simulation excuses three things | Fixed in part | The simulation allows one connector under old rules again. [The excuse in `compare_feeds` stays](weakened-tests-and-unexplained-failures.md#changes-that-we-reviewed-and-left), and only stories have operators who err. |
+| T8 | Three tests demand too little | Fixed | A written history must pass both audits. `while_only_the_members_have_vouched_for_it_…` and `under_the_newest_rules_a_winner_that_enrols_…` cover the other two. |
+| T9 | The probe and the checker have gaps | Fixed in part | The probe sends withdrawals to nodes that prune, and `both-layers-reboot` exercises `cold_devices_wait`. Both scenarios passed. The probe still asks no faulted relay, and keeps its looser bound on `pruned`. |
+| T10 | Three workloads were eased | Impossible | [Neither old workload can show what it did](weakened-tests-and-unexplained-failures.md#changes-that-we-reviewed-and-left): four hostile devices no longer reach the limit, and the old payroll cannot fit seven blocks. The two stories of slow devices keep their expected failures (H14). |
+| T11 | No script runs the ignored tests | Fixed | `scripts/test --long` runs all eight. [Their first run](weakened-tests-and-unexplained-failures.md#the-long-tests) found late work in 3 of 48 seeds of the feeds' test, which is now expected to fail. |
+| T12 | About 30 tests were never seen to fail | Fixed in part | The founding marks' repair has a test that fails without it, and the check of the supply already reads undo data. [36 edits of newer fixes](seeing-tests-fail.md#the-tests-since-release-040) were tried, and one test that passed by chance is mended. The 30 older fixes were not removed. |
 
 ## Contradictions
 
@@ -119,27 +138,31 @@ An independent reading of release 0.4.0 listed every way to fail that the projec
 |---|---|---|---|
 | C1 | When a saved withdrawal can be lost | Fixed | The first promise names every way, and the API's guide refers to it. |
 | C2 | When a power cut needs operators | Fixed | The README and the changelog refer to the list in the guide to recovery. |
-| C3 | What four hostile devices can do | Document changed | The threat model's table now says that four devices cannot stop the seals that 11 honest ones can make, or halt a node before a deadline. The rest is H4 and L4. |
+| C3 | What four hostile devices can do | Fixed in the documents | The threat model's table now says that four devices cannot stop the seals that 11 honest ones can make, or halt a node before a deadline. The rest is H4 and L4. |
 | C4 | The last copy of a block | Fixed | The alarm `last_copy` makes the guide's claim true. |
 | C5 | Where a cursor works | Fixed | The guides say where a cursor gets `pruned`, and which payments a joined node lacks. |
 | C6 | Repeated events | Fixed | The API's guide says that a reorg of seven payouts can repeat earlier ones. A cursor's locator is too short to do better. |
 | C7 | Paging | Fixed | The code changed: a list no longer lacks a deposit. |
-| C8 | Large deposits in a rising market | Document changed | The API's guide now names the exception for the script. The code cannot follow the old sentence without letting signers who stall raise a depositor's fee (promise 313). |
-| C9 | Nothing stranded | Document changed | Promise 4 now names the floor, `fee_cap`, the daily limit and the dust budget. The floor remains a bug (P1). |
+| C8 | Large deposits in a rising market | Fixed in the documents | The API's guide now names the exception for the script. The code cannot follow the old sentence without letting signers who stall raise a depositor's fee (promise 313). |
+| C9 | Nothing stranded | Fixed in the documents | Promise 4 now names the floor, `fee_cap`, the daily limit and the dust budget. The floor remains a bug (P1). |
 | C10 | What the audit trusts | Fixed | Exit code 0 now rests on the two chains alone, and the runbook claims only recorded addresses. See W1 and W2. |
 | C11 | Trust in Basalt's server | Fixed | All four places say that a server is checked for blocks and believed about the mempool and fees. The threat model names the holder of the block key. |
-| C12 | Contradicting a vote | Documents corrected; the fault tried and failed | recovery.md now says that a device never signs for a rival, and may vote nil. [Silence in such rounds stopped seals](../bugs/nil-after-a-forgotten-vote.md), in an earlier attempt. Its expected failure is back. |
-| C13 | The recovery seal's number | Documents corrected | recovery.md now says that a hidden seal can share the number, and what ends that. See U3. |
-| C14 | Waste by four devices | Document changed | The threat model now gives the list's figures. The quarter is what honest devices bid in a rising market, so the code stays. |
+| C12 | Contradicting a vote | Fixed in the documents | recovery.md now says that a device never signs for a rival, and may vote nil. [Silence in such rounds stopped seals](../bugs/nil-after-a-forgotten-vote.md), in an earlier attempt. Its expected failure is back. |
+| C13 | The recovery seal's number | Fixed in the documents | recovery.md now says that a hidden seal can share the number, and what ends that. See U3. |
+| C14 | Waste by four devices | Fixed in the documents | The threat model now gives the list's figures. The quarter is what honest devices bid in a rising market, so the code stays. |
 | C15 | The bound on fees | Fixed, under version 4 | What was spent [counts against an amended limit](../bugs/amendment-refills-the-limit.md): `what_devices_have_burnt_still_counts_once_the_limit_is_amended`. The threat model already names the top-up's sweep as the one exception to "never from what users are owed". |
-| C16 | Who is in the committee | The README was wrong | A seat [needs a signer](../seats-need-a-signer.md), or a pool that does nothing stops the vault. The README now says so. |
+| C16 | Who is in the committee | Fixed in the documents | A seat [needs a signer](../seats-need-a-signer.md), or a pool that does nothing stops the vault. The README now says so. |
 | C17 | The benchmark's recycle | Fixed | The README says that three quarters are merged first. |
 | C18 | What a proof trusts | Fixed | Both guides name the past signers' keys. |
+| C19 | What counts as a bug | Fixed in the documents | testing.md now says how a promise is replaced, and both it and the list say that a broken promise is in the README if a fix could mend it, and in the threat model otherwise. |
 | C20 | A pool that prunes | Fixed | The pool's settings no longer have the index. |
 | C21 | The largest body | Fixed | The guide has the code's limit, which the largest block needs. |
 | C22 | A pruned reference | Fixed | The guides and the list say `reference_used`, which is the safe answer. |
-| C23 | The override's fields | Documents corrected | The API of 0.4.0 takes `newest_seal`, so it stays. It waits for the members and devices like any override, and takes no waiver. The changelog's line was wrong. |
+| C23 | The override's fields | Fixed in the documents | The API of 0.4.0 takes `newest_seal`, so it stays. It waits for the members and devices like any override, and takes no waiver. The changelog's line was wrong. |
 | C24 | An address with no time left | Fixed | The guide says when `good_for_seconds` is 0, and the example waits for more. |
+| C25 | Promises that cite missing headings | Fixed in the documents | All sixteen cite today's headings, and the signing policy states 309, 310 and 312. |
+| C26 | What runs the guides' commands | Fixed in the documents | Promise 249 names the two scripts, and says that nothing runs the runbook's other blocks. |
+| C27 | Remarks on documents that have changed | Fixed in the documents | Promise 4's remark points to the threat model, and promise 15's is gone. |
 
 ## What the reading called unavoidable
 

@@ -17,6 +17,24 @@ Only one find came from the speed work itself, which is the mined count's. Most 
 - Two upgrades from 0.4.0 did not check the order of payments, through a fault of the tester's own.
 - Only the core's tester had more than five devices. Nobody tried overrides, or a stretch of over 700 blocks without seals under load.
 
+## The attacks on the fixes
+
+Three more testers had about half an hour each with the fixes of these finds and of [the older faults](outcomes-of-the-known-faults.md), at 8bb91116. They made nine finds, most of which the fixes had caused. None lost a user's money, apart from a rare spelling of a reference.
+
+| Find | Now |
+|---|---|
+| New rules were approved while a signed handover to a set of laggards waited in the mempool. Payments then stopped. | [Fixed](../bugs/stop-blocks-new-rules.md) |
+| After a cut of the daily limit, a withdrawal waited 74 blocks. | [Fixed](../bugs/amendment-refills-the-limit.md) |
+| One free pin raised every bid by a fifth for a day, and withdrawals then missed blocks. | [Fixed](../bugs/recipient-burns-the-reserve.md) |
+| The lot that went round a refused coin cost a block after an ordinary outage. It also missed two cases, and its test had been eased from 12 blocks to 40. | These two finds [undid that fix](../refusals.md). |
+| A half-paid list was refused, and so was any heading with a digit. | Both fixed |
+| The audit refused its own temporary folder. | Fixed |
+| A lying node's pages of a proof took 1 GB, and a spelling such as `0072.0` is still paid twice without the index. | The first is narrowed, and the second is a known issue. |
+
+Nothing broke in 12,591 payments from nearly empty reserves, in 2,900 reads under hourly hot keys, or on forks of 600 blocks in an emergency. Nearly all these networks had five devices. The fixes for a halted vault's fee, a forced override, a thief's displaced request, thin elections, late seatings, strangers' shared rate and the joins were only read. The scripts of the four finds about operators' tools were rerun by the fixes' author, and are right.
+
+The supplied cases of release 0.4.0's bugs ran once on 84049d88, without their controls, and 84 of 89 were right. Two need only corrected documents. One is the waiver, and one is the amendment that waiting fee settings block before version 4. The fifth could not stage its join on two crowded cores, and was right in a second run.
+
 ## Leads that nobody has followed
 
 [The reviews of the earlier fixes](attack-the-fixes-since-0.4.0.md#leads-that-nobody-has-followed) left some too. These were seen once:
@@ -34,3 +52,8 @@ From reading:
 - Streams with deposits may be evicted again and again in a burst of 100,000.
 - `receipt --reference` without `--genesis` takes the node's genesis. The check of that receipt with the true one would fail.
 - A list that another key runs again ignores the first key's lower fee limit.
+- An evicted stale forward's deposits need new signatures. If their set is gone by then they are never credited, where the old forward could still have been mined.
+- A held payment is still lost if two stolen keys push it aside in turn.
+- While a node seeks a payout's block, a peer that sends ever higher rival batches is not backed off.
+- The status says that the pending payout is full whenever its replacement would be over the ceiling.
+- A snapshot that appears between two pages of a proof fails that proof once.
