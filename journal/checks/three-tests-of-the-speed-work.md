@@ -31,7 +31,7 @@ Three more testers had about half an hour each with the fixes of these finds and
 | The audit refused its own temporary folder. | Fixed |
 | A lying node's pages of a proof took 1 GB, and a spelling such as `0072.0` is still paid twice without the index. | The first is narrowed, and the second is a known issue. |
 
-Nothing broke in 12,591 payments from nearly empty reserves, in 2,900 reads under hourly hot keys, or on forks of 600 blocks in an emergency. Nearly all these networks had five devices. The fixes for a halted vault's fee, a forced override, a thief's displaced request, thin elections, late seatings, strangers' shared rate and the joins were only read. The scripts of the four finds about operators' tools were rerun by the fixes' author, and are right.
+Nothing broke in 12,591 payments from nearly empty reserves, in 2,900 reads under hourly hot keys, or on forks of 600 blocks in an emergency. Nearly all these networks had five devices. The fixes for a halted vault's fee, a forced override, a thief's displaced request, thin elections, late seatings, strangers' shared rate and the joins were only read. The scripts of the four finds about operators' tools were rerun by the fixes' author, and are right. One had to stop waiting for the old build's join, which the fix refuses.
 
 The supplied cases of release 0.4.0's bugs ran once on 84049d88, without their controls, and 84 of 89 were right. Two need only corrected documents. One is the waiver, and one is the amendment that waiting fee settings block before version 4. The fifth could not stage its join on two crowded cores, and was right in a second run.
 
