@@ -45,4 +45,4 @@ The recipient still gets one pin a day evicted, one more for each rise beyond th
 
 ## Tests
 
-`a_recipient_who_pins_every_payout_gets_one_pin_evicted_while_the_market_only_wobbles` in `custody/pins.rs`. `devices_that_have_forgotten_that_pin_keep_no_withdrawal_from_the_next_block` guards the cost, `a_pin_that_new_withdrawals_evict_at_no_cost_…` and `bidding_ahead_of_pins_leaves_a_large_payout_room_…` show the two faults, and `nor_does_it_get_more_evicted_if_the_market_rises_by_a_third_each_time` is expected to fail.
+`a_recipient_who_pins_every_payout_gets_one_pin_evicted_while_the_market_only_wobbles` in `custody/pins.rs`. `devices_that_have_forgotten_that_pin_keep_no_withdrawal_from_the_next_block` guards the cost, `a_pin_that_new_withdrawals_evict_at_no_cost_…` and `bidding_ahead_of_pins_leaves_a_large_payout_room_…` show the two faults, and `nor_does_it_get_more_evicted_if_the_market_rises_further_each_time` is expected to fail.

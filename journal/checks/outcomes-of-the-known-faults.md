@@ -2,7 +2,7 @@
 
 An independent reading of release 0.4.0 listed every way to fail that the project's own files recorded, and 27 places where its documents contradicted each other. This page gives each an outcome. The README's [known issues](../../README.md#known-issues) have those that stay open.
 
-*Fixed* has a test. *Tried and failed* means that a cure was built or modelled, and lost. *Impossible* has an argument, which is mostly reasoning alone. *No time* means that we built nothing, whatever we thought through.
+*Tried and failed* means that a cure was built or modelled and lost, or that a failure could not be repeated. *Impossible* has an argument, which is mostly reasoning alone. *No time* means that we built nothing, whatever we thought through.
 
 ## Losses
 
@@ -123,13 +123,13 @@ An independent reading of release 0.4.0 listed every way to fail that the projec
 | T2 | Neither check of all promises passed, and three changes went unreviewed | No time, but reviewed | [Two of the four changes](weakened-tests-and-unexplained-failures.md#changes-that-we-reviewed-and-left) are as strict, `refusals_true` is tightened, and the excuse for older sets is still wider than it need be. No whole check was played, since one takes 20 quiet cores. |
 | T3 | Nine promises became weaker | No time | The promises 49, 53, 73, 159, 199, 212, 229, 254 and 317 keep their remarks in the list. Their harms are the rows L3, S2, W9, L12, H16, W8 and L2. Promise 254 has an upgrade step, and 317 has a test under the newest rules again. |
 | T4 | Three tests of lasting harm were deleted | Impossible | The false halt and the silenced alerts [give the code the same input as a harmless case](weakened-tests-and-unexplained-failures.md#changes-that-we-reviewed-and-left), so no fix could pass those tests. The lost watch is L7, which the wallet now avoids. |
-| T5 | Most seeds, the fuzzers and the large models were not run | Fixed in part | [610 new seeds](weakened-tests-and-unexplained-failures.md#new-seeds) and some that release 0.4.0 founds were played, and two ended late. The fuzzers, the large models and the hostile hour were not run. |
-| T6 | A test and a judge changed after they failed | Fixed, by a review | The test takes two exact bids and nothing between, which is stricter than its old bound. The bids are not staged separately, and the judge of seed 30410055 was not reviewed again. |
+| T5 | Most seeds, the fuzzers and the large models were not run | Fixed in part | [610 new seeds](weakened-tests-and-unexplained-failures.md#new-seeds) were played, and two ended late. All 80 that release 0.4.0 founds passed. The fuzzers, the large models and the hostile hour were not run. |
+| T6 | A test and a judge changed after they failed | Fixed in part | The test takes two exact bids and nothing between, which is stricter than its old bound. The bids are not staged separately, and the judge of seed 30410055 was not reviewed again. |
 | T7 | The simulation excuses three things | Fixed in part | The simulation allows one connector under old rules again. [The excuse in `compare_feeds` stays](weakened-tests-and-unexplained-failures.md#changes-that-we-reviewed-and-left), and only stories have operators who err. |
 | T8 | Three tests demand too little | Fixed | A written history must pass both audits. `while_only_the_members_have_vouched_for_it_…` and `under_the_newest_rules_a_winner_that_enrols_…` cover the other two. |
 | T9 | The probe and the checker have gaps | Fixed in part | The probe sends withdrawals to nodes that prune, and `both-layers-reboot` exercises `cold_devices_wait`. Both scenarios passed. The probe still asks no faulted relay, and keeps its looser bound on `pruned`. |
 | T10 | Three workloads were eased | Impossible | [Neither old workload can show what it did](weakened-tests-and-unexplained-failures.md#changes-that-we-reviewed-and-left): four hostile devices no longer reach the limit, and the old payroll cannot fit seven blocks. The two stories of slow devices keep their expected failures (H14). |
-| T11 | No script runs the ignored tests | Fixed | `scripts/test --long` runs all eight. [Their first run](weakened-tests-and-unexplained-failures.md#the-long-tests) found late work in 3 of 48 seeds of the feeds' test, which is now expected to fail. |
+| T11 | No script runs the ignored tests | Fixed | `scripts/test --long` runs all eight. Five passed, the election's bound was stopped after 6 of 22 cases, and the views of deposits were not run again. [The test of feeds](weakened-tests-and-unexplained-failures.md#the-long-tests) found late work in 3 of 48 seeds, and is now expected to fail. |
 | T12 | About 30 tests were never seen to fail | Fixed in part | The founding marks' repair has a test that fails without it, and the check of the supply already reads undo data. [36 edits of newer fixes](seeing-tests-fail.md#the-tests-since-release-040) were tried, and one test that passed by chance is mended. The 30 older fixes were not removed. |
 
 ## Contradictions

@@ -274,7 +274,7 @@ fn devices_that_have_forgotten_that_pin_keep_no_withdrawal_from_the_next_block()
 /// The harm begins just above the lead, which is a tenth.
 #[test]
 #[should_panic(expected = "each pin is evicted")]
-fn nor_does_it_get_more_evicted_if_the_market_rises_by_a_third_each_time() {
+fn nor_does_it_get_more_evicted_if_the_market_rises_further_each_time() {
     for risen in [112, 133] {
         let [_, later @ ..] = costs_of_repeated_pins(&mut newest_vault(), risen);
         assert!(later.iter().all(|&it| it < 100_000), "each pin is evicted at {risen}: {later:?}");
