@@ -33,7 +33,12 @@ Three more testers had about half an hour each with the fixes of these finds and
 
 Nothing broke in 12,591 payments from nearly empty reserves, in 2,900 reads under hourly hot keys, or on forks of 600 blocks in an emergency. Nearly all these networks had five devices. The fixes for a halted vault's fee, a forced override, a thief's displaced request, thin elections, late seatings, strangers' shared rate and the joins were only read. The scripts of the four finds about operators' tools were rerun by the fixes' author, and are right. One had to stop waiting for the old build's join, which the fix refuses.
 
-The supplied cases of release 0.4.0's bugs ran once on 84049d88, without their controls, and 84 of 89 were right. Two need only corrected documents. One is the waiver, and one is the amendment that waiting fee settings block before version 4. The fifth could not stage its join on two crowded cores, and was right in a second run.
+A seventh tester had a quarter of an hour with those repairs and the fix of the floors. After 37 power cuts at all devices, all 17 rounds healed unaided in 10 to 21 s, also with 15 devices and beside 0.4.0, though under almost no load. It made three finds:
+
+- The repair of half-paid lists let `submit` pay a rewritten date twice, and that of headings let `BTC x .001` pass for BTC. Both are mended, and nobody has attacked those mends.
+- Halving the lead after a pin let a recipient burn the reserve again at rises of 12%. That is a known issue. The fix's own test went from a rise of 10% to 8%.
+
+The scripts that had shown release 0.4.0's bugs ran once on 84049d88, without their controls, and 84 of 89 were right. Two need only corrected documents. One is the waiver, and one is the amendment that waiting fee settings block before version 4. The fifth could not stage its join on two crowded cores, and was right in a second run.
 
 ## Leads that nobody has followed
 
