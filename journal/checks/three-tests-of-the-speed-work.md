@@ -61,4 +61,7 @@ From reading:
 - A held payment is still lost if two stolen keys push it aside in turn.
 - While a node seeks a payout's block, a peer that sends ever higher rival batches is not backed off.
 - The status says that the pending payout is full whenever its replacement would be over the ceiling.
+- `redeposit --undone` does not go by the feed. A client that books from a node of 0.4.0 gets no `undone` entry, and would credit twice if it followed the error's advice.
+- A list that has both a saved reference and its rewritten copy escapes the comparison by terms.
+- A first floor now needs one more round trip of fresh answers, which may fail at round trips near 1.5 s.
 - A snapshot that appears between two pages of a proof fails that proof once.
